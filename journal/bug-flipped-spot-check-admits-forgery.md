@@ -8,7 +8,7 @@
 
 **Fix.** [The rule](one-read-one-vote.md) that a quorum counts voters alone.
 
-**Cost.** A night of forgers costs up to twice as much.
+**Cost.** A night of forgers costs twice as much among 100 peers, and [seven times](cost-of-the-fixes.md) among 800.
 
 **Test.** `TestNoSingleReadOutweighsTheFleet`.
 

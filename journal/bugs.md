@@ -427,6 +427,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [appended-file-is-rebought-whole](bug-appended-file-is-rebought-whole.md): One appended byte cost a whole file
 - [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
 - [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
+- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
 - [bad-journal-blames-honest-fleet](bug-bad-journal-blames-honest-fleet.md): After a flipped read and a damaged journal, a peer said that too many lie
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
@@ -453,10 +454,12 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
+- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted
 - [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
 - [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
 - [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
 - [direct-rule-rebuys-own-reads](bug-direct-rule-rebuys-own-reads.md): The direct rule bought its own reads again
+- [direct-rule-rebuys-rotated-file](bug-direct-rule-rebuys-rotated-file.md): Under the direct rule and a seal, a file that took an older file's name was bought again
 - [direct-rule-rebuys-under-seal](bug-direct-rule-rebuys-under-seal.md): The direct rule bought sealed files again when their versions changed
 - [diskless-follower-passes-wait](bug-diskless-follower-passes-wait.md): `status --wait` passed a follower that waited for its disk
 - [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
@@ -502,6 +505,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
 - [grown-folder-skips-overwrite-check](bug-grown-folder-skips-overwrite-check.md): A folder that grew in mid-sync lost its check for overwrites
 - [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
+- [guess-spreads-past-its-hash](bug-guess-spreads-past-its-hash.md): One peer's guess reached the whole fleet, and outlived the hash that was to judge it
 - [guessed-bytes-outlive-seal](bug-guessed-bytes-outlive-seal.md): Another file's bytes reached a copy after a guess under the direct rule
 - [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
 - [held-copy-keeps-its-port](bug-held-copy-keeps-its-port.md): A holder kept `--port` open
@@ -519,7 +523,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
-- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
+- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
 - [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
@@ -534,8 +538,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (open, at least in part)
 - [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
 - [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
+- [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md): Leaving out a seal had an unchanged bucket read again
 - [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
+- [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
 - [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
@@ -547,9 +553,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
 - [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
 - [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
-- [mended-mode-passes-for-rejected](bug-mended-mode-passes-for-rejected.md): A release that mends only a mode can pass for the rejected one (open, at least in part)
+- [mended-mode-passes-for-rejected](bug-mended-mode-passes-for-rejected.md): A release that mended only a mode passed for the rejected one
 - [mended-piece-never-called-saved](bug-mended-piece-never-called-saved.md): A piece that was mended from a kept version was never called saved
 - [mended-release-passes-for-rejected](bug-mended-release-passes-for-rejected.md): A release that mended only a link passed for the rejected one
+- [midseal-overwrite-mixes-releases](bug-midseal-overwrite-mixes-releases.md): An overwrite behind a gateway in mid-seal mixed two releases
 - [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
 - [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
@@ -585,16 +592,18 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
 - [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
 - [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (open, at least in part)
+- [other-zone-refuses-sound-mirror](bug-other-zone-refuses-sound-mirror.md): A folder in another time zone made a sound mirror seem to lag
 - [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
 - [outvoted-read-fails-next-job](bug-outvoted-read-fails-next-job.md): Outvoted reads passed for confirmed in the next job
 - [overlay-source-keeps-old-bytes](bug-overlay-source-keeps-old-bytes.md): On an overlay, the last release's bytes were called done
 - [own-retiming-hides-write](bug-own-retiming-hides-write.md): Setting a file's time hid another program's write
+- [own-seal-misses-kept-mtime](bug-own-seal-misses-kept-mtime.md): A seal missed an overwrite that kept the mtimes
 - [own-stale-read-beats-quorum](bug-own-stale-read-beats-quorum.md): One stale answer outweighed the whole fleet
 - [paced-upload-fails-stage](bug-paced-upload-fails-stage.md): An upload that went file by file failed `stage` under `--checksums URL`
 - [packed-file-forgets-own-read](bug-packed-file-forgets-own-read.md): A peer forgot its own reads once files were packed or cut anew
 - [page-names-vault-host](bug-page-names-vault-host.md): The status page could name the vault's host
 - [part-etag-lists-forever](bug-part-etag-lists-forever.md): A part's own ETag was taken for a change
-- [pause-outlasts-claim](bug-pause-outlasts-claim.md): On a shared disk, a paused run went on to move another machine's files (narrowed, and open) (open, at least in part)
+- [pause-outlasts-claim](bug-pause-outlasts-claim.md): On a shared disk, a paused run published another machine's unfinished copy
 - [paused-member-holds-restarted-peer](bug-paused-member-holds-restarted-peer.md): A member that slept through a new roster had another stay ten minutes
 - [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
 - [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
@@ -612,7 +621,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
 - [relaunch-fails-sound-hosts](bug-relaunch-fails-sound-hosts.md): A relaunch that `stage` had ordered counted against the host
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
-- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
+- [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (open, at least in part)
+- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
 - [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
 - [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
@@ -620,7 +630,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [renamed-sealed-parts-rebought](bug-renamed-sealed-parts-rebought.md): A file that was renamed in mid-sync, under a seal with a new piece size, lost saved chunks
 - [renewed-authority-survives-removal](bug-renewed-authority-survives-removal.md): An authority that had been renewed was still trusted after its removal
 - [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
-- [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closes for one sync can stay closed in the copy (open, at least in part)
+- [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closed for one sync stayed closed in the copy
 - [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
 - [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
 - [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
@@ -629,7 +639,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
 - [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
 - [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off
-- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions (open, at least in part)
+- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
@@ -652,12 +662,16 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [roster-change-drops-follower](bug-roster-change-drops-follower.md): Members that moved to a new roster forgot their follower
 - [roster-change-forgets-partner](bug-roster-change-forgets-partner.md): Each roster change dropped most of those who stayed for an absent member
 - [roster-changes-pass-ceiling](bug-roster-changes-pass-ceiling.md): Each roster gave a cut-off peer a new part to read
+- [rot-costs-whole-unfinished-file](bug-rot-costs-whole-unfinished-file.md): One rotten piece cost a whole file of an unfinished sync
 - [same-bytes-evict-release](bug-same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
+- [seal-drops-linked-disk](bug-seal-drops-linked-disk.md): A seal left out a disk behind a link while it was away
 - [seal-fails-stale-peer](bug-seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open) (open, at least in part)
+- [seal-hides-named-hidden-file](bug-seal-hides-named-hidden-file.md): A seal of the listing had `--files-from` blame the wrong thing
 - [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
 - [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
 - [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
 - [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
+- [sealed-cut-list-drops-hidden](bug-sealed-cut-list-drops-hidden.md): Beside a seal, a cut list took hidden files out of the copy
 - [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed
 - [sealed-release-fails-stage](bug-sealed-release-fails-stage.md): A release in mid-run fails `stage` under `--seal URL`
 - [sealed-stage-ignores-returned-data](bug-sealed-stage-ignores-returned-data.md): Under `--seal URL`, `stage` did not notice that the data was back
@@ -665,12 +679,14 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [second-read-never-confirmed](bug-second-read-never-confirmed.md): A peer never reported a wrong checksum, once it had read a piece twice
 - [second-seal-names-the-first](bug-second-seal-names-the-first.md): A seal in the tree named the last seal as data
 - [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
+- [selection-drops-linked-disk](bug-selection-drops-linked-disk.md): Under a selection, files behind a link to an absent disk were deleted
 - [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
 - [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
 - [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
 - [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
+- [slow-lister-fails-in-upload](bug-slow-lister-fails-in-upload.md): A host that listed the vault late, during an upload, failed for good
 - [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (open, at least in part)
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
@@ -682,6 +698,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stage-drops-aws-role](bug-stage-drops-aws-role.md): `stage --credentials FILE` dropped the profile's role
 - [stage-ignores-mended-file](bug-stage-ignores-mended-file.md): `stage` did not notice a file that was mended under the same checksums
 - [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
+- [stage-runs-out-of-tries](bug-stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload (open) (open, at least in part)
 - [stage-unsets-connection-string](bug-stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
 - [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
 - [standby-reopens-closed-copy](bug-standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
@@ -689,6 +706,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [status-ignores-other-roster](bug-status-ignores-other-roster.md): Status ignored that the fleet had another roster
 - [status-shows-liars-digest](bug-status-shows-liars-digest.md): Status showed the liars' digest
 - [status-wait-passes-paused-node](bug-status-wait-passes-paused-node.md): `--wait` passed over a paused node
+- [steady-upload-fails-stage](bug-steady-upload-fails-stage.md): A steady upload failed every host of `stage` within seconds
 - [stop-before-switch-forgets-copy](bug-stop-before-switch-forgets-copy.md): A stop before the switch lost the old copy's hashes
 - [stop-cuts-paid-answers](bug-stop-cuts-paid-answers.md): A stop threw away answers that the vault had billed
 - [stopped-get-blinds-verify](bug-stopped-get-blinds-verify.md): `mete verify` failed a sound copy while the next `get` began
@@ -701,7 +719,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stuck-holders-keep-seats](bug-stuck-holders-keep-seats.md): Holders that could not reach the vault kept their seats
 - [sync-misses-waiting-member](bug-sync-misses-waiting-member.md): `mete sync` missed a member that waited for its hours
 - [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
-- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs still buy own, saved reads again (open) (open, at least in part)
+- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs buy own, saved reads again (open in part) (open, at least in part)
 - [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
 - [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
@@ -718,13 +736,16 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
 - [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again
 - [upgrade-keeps-damaged-object](bug-upgrade-keeps-damaged-object.md): A small object that was published damaged, with no sum, stayed so once its sum was known
+- [upgrade-rebuys-rclone-uploads](bug-upgrade-rebuys-rclone-uploads.md): An upgrade read rclone's uploads again
 - [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
 - [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE (open, at least in part)
 - [upgrade-undoes-rollback](bug-upgrade-undoes-rollback.md): The upgrade from dea0d410 undid a rollback
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
+- [vault-misses-same-second-write](bug-vault-misses-same-second-write.md): A vault gave two writes in one second one ETag
 - [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
 - [vault-outage-strands-holder](bug-vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
+- [vaults-seal-drops-unmounted-disk](bug-vaults-seal-drops-unmounted-disk.md): A vault's own seal emptied a folder whose disk was away
 - [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
 - [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
 - [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use

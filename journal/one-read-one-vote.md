@@ -9,7 +9,7 @@ One wrong read could [end in a wrong copy](bug-own-stale-read-beats-quorum.md), 
 | A second read before any conviction, and a pardon that unsettles | 93, with 11 wrong copies | 7.1 | 25.0 |
 | **Quorums of voters alone, for own reads too** | 0 | 10.7 | 39.6 |
 
-Bills are means of three simulated nights. The chosen rule leaves quiet nights and silent liars as they were, at 12.7 and 39.3 shares among 100.
+Bills are means of three simulated nights. Among 800 real peers the gap [is far wider](cost-of-the-fixes.md). The chosen rule leaves quiet nights and silent liars as they were, at 12.7 and 39.3 shares among 100.
 The second option is on the branch `second-read-before-conviction`. It is cheaper, but a stale cache gives the same bytes twice, and ten of its eleven wrong copies had one.
 It was built without the rule for own reads, so the first column does not isolate the counting of convicts.
 
