@@ -3,6 +3,8 @@ package depot
 import (
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/store"
@@ -11,8 +13,8 @@ import (
 // An Outline is a job's record in a tenth of the memory that ReadPast takes. Its header has Files only if an earlier release wrote it.
 type Outline struct {
 	recordHeader
-	Published bool
-	Count     int // of the files
+	Published, Finished bool // as in store.Past
+	Count               int  // of the files
 
 	beside string       // the output whose state folder has it
 	id     dataset.Hash // of its store
@@ -33,13 +35,28 @@ func ReadOutline(out string) (*Outline, error) {
 	} else if err == nil {
 		r.Count, err = r.pages.count()
 	}
-	r.recordHeader, r.id, r.Published = header, past.ID, past.Published
+	r.recordHeader, r.id, r.Published, r.Finished = header, past.ID, past.Published, past.Finished
 	return r, err
 }
 
 // MayList reports false only if the job has no file that is wanted. It calls wanted from several goroutines.
 func (r *Outline) MayList(wanted func(dataset.File) bool) bool {
 	return r.mayHavePage(func(p *decodedPage) bool { return slices.ContainsFunc(p.files, wanted) })
+}
+
+// Names returns those of the wanted files, in no order. It calls wanted from several goroutines.
+func (r *Outline) Names(wanted func(dataset.File) bool) (names []string, err error) {
+	var mu sync.Mutex
+	err = r.eachPage(func(p *decodedPage) {
+		for _, f := range p.files {
+			if wanted(f) {
+				mu.Lock()
+				names = append(names, strings.Clone(f.Name))
+				mu.Unlock()
+			}
+		}
+	})
+	return names, err
 }
 
 var errFound = errors.New("found")

@@ -55,13 +55,30 @@ func (hs ReadHashes) Keep(s *store.Store) {
 	}
 }
 
-// HashedReads returns what Keep has recorded.
+// Size is the number of bytes in all the hashes.
+func (hs ReadHashes) Size() (n int) {
+	for _, hashes := range hs {
+		n += len(hashes)
+	}
+	return n
+}
+
+// HashedReads returns what Keep has recorded. It shares the records' memory, and so must not be changed.
 func HashedReads(records [][]byte) ReadHashes {
 	const head = 1 + 4
 	hs := ReadHashes{}
 	for _, record := range records {
-		for nth := 0; len(record) >= head+(nth+1)*readHashSize && record[0] == readHashRecord; nth++ {
-			hs.Put(int(binary.BigEndian.Uint32(record[1:])), nth, ReadHash(record[head+nth*readHashSize:]))
+		if len(record) <= head || record[0] != readHashRecord {
+			continue
+		}
+		piece := int(binary.BigEndian.Uint32(record[1:]))
+		if hs[piece] == nil {
+			hs[piece] = record[head:]
+			continue
+		}
+		hs[piece] = bytes.Clone(hs[piece])
+		for nth := range (len(record) - head) / readHashSize {
+			hs.Put(piece, nth, ReadHash(record[head+nth*readHashSize:]))
 		}
 	}
 	return hs

@@ -7,6 +7,7 @@ import (
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -94,6 +95,22 @@ func (d *Depot) spareMembers(p store.Piece) {
 	}
 }
 
+// spareCutPacks is spareMembers for those that a store has dropped as it opened. It keeps that on record, as the next opening will not know of them.
+func spareCutPacks(j *job.Job, s *store.Store, r *store.Recovered) {
+	if len(r.Cut) == 0 || !j.Layout.HasPacks() {
+		return
+	} else if _, records := Left(j, r.Records); verify.Testify(j, records).Pardoned { // or what was settled may be forged
+		return
+	}
+	packs := Packs(r.Records)
+	for _, p := range r.Cut {
+		if members := packs[p.Root]; members != nil {
+			NoteBorrowed(s, p.Index)
+			KeepMembers(s, p.Index, members)
+		}
+	}
+}
+
 // GiveUp takes the place of a Load for a piece that stays unreadable. Of a pack, the files that are sound are spared.
 func (d *Depot) GiveUp(piece int) {
 	d.mu.Lock()
@@ -115,12 +132,12 @@ func (r *Reading) KeptChunks() int {
 func (d *Depot) FindIn(e Earlier) { d.earlier = e }
 
 // findEarlier returns the members of a pack that older copies have, by the seal's word, and a piece's worth of bytes with those in their places.
-func (d *Depot) findEarlier(piece int) (found []dataset.Extent, data []byte) {
+func (d *Depot) findEarlier(piece int) (found []dataset.Extent, data []byte, err error) {
 	if at := d.job.Layout.Piece(piece); at.Pack && d.earlier != nil {
 		data = make([]byte, at.Size)
-		if found = d.earlier.Read(piece, data); len(found) > 0 {
+		if found, err = d.earlier.Read(piece, data); len(found) > 0 {
 			NoteBorrowed(d.Store, piece)
 		}
 	}
-	return found, data
+	return found, data, err
 }

@@ -194,9 +194,9 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	d.mu.Lock()
 	partials, part := Remnants{piece: d.partials[piece]}, d.parts[piece]
 	d.mu.Unlock()
-	found, earlier := d.findEarlier(piece)
-	if len(partials[piece])+len(found) == 0 {
-		return nil, nil
+	found, earlier, failure := d.findEarlier(piece)
+	if failure != nil || len(partials[piece])+len(found) == 0 {
+		return nil, failure
 	}
 	chunks := map[int][]byte{}
 	takeExtent := func(e dataset.Extent, data []byte) {

@@ -29,8 +29,12 @@ func OpenStoreOn(disk disk.FS, out string, j *job.Job, p Policy) (*store.Store, 
 	if err != nil {
 		return nil, nil, err
 	}
-	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, MetaPages: filePages(j.Files), Policy: p.Output, AliasFrom: aliasFrom(out),
+	s, r, err := store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, MetaPages: filePages(j.Files), Policy: p.Output, AliasFrom: aliasFrom(out),
 		Unchanged: func() bool { return standsAlike(out, j) }})
+	if err == nil {
+		spareCutPacks(j, s, r)
+	}
+	return s, r, err
 }
 
 // A Past is what is on record of the last job that was opened for an output.

@@ -126,30 +126,6 @@ func (r *Replica) strays() (names []string) {
 	return names
 }
 
-// reclaimLast has the copy that stands at an output reclaimed, by the record that was archived for it.
-// If the job at work has finished, in this run or before, that is its own copy, of which a file may be replaced though it is sound: see store.Unpin.
-func reclaimLast(ctx context.Context, out string, finished bool) error {
-	if store.Untouched(out) {
-		return nil
-	}
-	bases, err := before(out)
-	if err == nil && (finished || !slices.ContainsFunc(bases, (*Replica).Published)) && exists(out) {
-		var own *Replica
-		if own, err = Find(out); own != nil {
-			bases = append(bases, own)
-		}
-	}
-	if err == nil && !slices.ContainsFunc(bases, (*Replica).Published) {
-		return ReclaimUnrecorded(out)
-	}
-	for _, base := range bases {
-		if base.Published() && err == nil {
-			err = base.Reclaim(ctx)
-		}
-	}
-	return err
-}
-
 // before returns the jobs that have been archived beside an output, newest first. The older unfinished ones are closed.
 func before(out string) (bases []*Replica, err error) {
 	jobs, err := store.Archived(out)
@@ -198,19 +174,25 @@ func (r *Replica) withRepairs() []*Replica {
 }
 
 // Last returns the copy that stands at an output, or else the job that is under way there, or nil.
-func Last(out string) *Replica {
-	last, _ := Open(out)
-	if out, err := state.Locate(out); err == nil && (last == nil || !last.Published()) {
-		if leaving := store.Leaving(out); leaving != "" { // the places are tried in the order in which a record moves
-			if r, _ := find(leaving, out); r != nil && len(r.settled) > 0 {
-				return r
-			}
-		}
-		bases, _ := before(out)
-		if at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published() }); at >= 0 && exists(out) {
-			return bases[at]
+func Last(out string) *Replica { return lastBy(Open, out) }
+
+// lastBy takes no lock, so it looks in the order in which a record moves: in place, leaving, archived, and superseded by the one in place.
+func lastBy(open func(string) (*Replica, error), out string) *Replica {
+	last, _ := open(out)
+	out, err := state.Locate(out)
+	if err != nil || last != nil && last.Published() {
+		return last
+	}
+	if leaving := store.Leaving(out); leaving != "" {
+		if r, _ := find(leaving, out); r != nil && len(r.settled) > 0 {
+			return r
 		}
 	}
+	bases, _ := before(out)
+	if at := slices.IndexFunc(bases, (*Replica).Published); at >= 0 && exists(out) {
+		return bases[at]
+	}
+	last, _ = open(out)
 	return last
 }
 
