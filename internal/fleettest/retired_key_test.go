@@ -1,6 +1,8 @@
 package fleettest
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -53,6 +55,36 @@ func TestARetiredKeyForgesNothingThroughAFollower(t *testing.T) {
 				time.Sleep(40 * time.Second)
 				open.Store(true)
 				await(honest)
+			})
+		})
+	}
+}
+
+// The finished follower has the retired member's signatures among the others, and no member will sign the new roster's job.
+func TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged(t *testing.T) {
+	t.Parallel()
+	for _, edit := range []string{"rekey", "remove", "add"} {
+		t.Run(edit, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				data := Chunks(300, "a")
+				f.Vault.Put("a", data)
+				flags := []string{"--faults", "byzantine", "--checksums", f.WriteFile("sums", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(data)))}
+				followers := f.Followers(2)
+				away, finished := followers[0], followers[1]
+				away.Get(append(flags, "--join", finished.Name+":7946")...).Await(`"event":"start"`)
+				f.Net.Pause(away.Name)
+				finished.Get(slices.Concat(flags, stay, []string{"--listen", ":7946"})...)
+				f.Peers.Get(flags...)
+				finished.AwaitDone()
+				f.Peers.AwaitExit(0)
+				if edit == "add" {
+					addMember(f)
+				} else {
+					f.Edit(edit, "p0")
+				}
+				time.Sleep(2 * time.Minute)
+				f.Net.Heal()
+				away.AwaitDone()
 			})
 		})
 	}

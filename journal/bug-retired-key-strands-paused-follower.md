@@ -1,0 +1,15 @@
+# After a rekey, a follower that had been away left the only job that it could finish
+
+**Found by** a model tester, on the core. No release has it.
+
+**How it showed.** With liars declared and no seal, the members had left and one was rekeyed. A paused follower came back beside a finished one, moved to the new roster's job, and waited for ever.
+
+**Cause.** [The fix for retired keys](bug-retired-key-forges-copy.md). It asked its neighbour for that key's old claims, refused them, and took the refusal as a reason to move.
+One that was cut off for a minute moved after any edit, since it [could not reach its fleet](bug-follower-keeps-old-roster.md).
+
+**Fix.** An unfinished node asks for nothing that a retired key has signed. A follower no longer moves because of a refusal.
+Nor does it for being alone, unless it has met another job, or no more than f of its members remain. Otherwise one of those will show it the new job.
+
+**Left.** With no hash, the signatures that remain may be too few. The follower then waits for members, [as a new one does](bug-new-roster-strands-last-followers.md).
+
+**Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` in internal/fleettest, which failed before.
