@@ -13,3 +13,6 @@ So liars could make it buy a saved piece again. If it took the others' bytes ins
 The peers say why they wait. They finish with exact copies when a member returns, or when they get `--overdraft`, which allows that second read.
 
 **Test.** `TestTwoLivePeersThatDisagreeAboutAReadFinish` is expected to fail. It also shows the first way on, and `TestAPeerThatMayGoAloneRepeatsAnOpposedRead` the second.
+
+With a SHA-256 the misled peer could yield to the one member that opposes it, since its file has failed anyway. We did not build that. Under a wrong hash one liar could then make it withdraw its votes,
+and the third peer would wait for them for ever. That would be a hang within the declaration, to mend one outside it.

@@ -19,3 +19,30 @@ func TestAPeerBehindAStaleCacheFinishesUnderASeal(t *testing.T) {
 	}
 	knownbug.Expect(t, "seal-fails-stale-peer", broken)
 }
+
+func TestAPeerBehindAStaleCacheFinishesUnderASealAndAHash(t *testing.T) {
+	t.Parallel()
+	for _, oneIn := range []int64{1, 5} {
+		c := Quiet(1, job.Seal, 4, 60)
+		c.Files[0].Checksum = true
+		c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: oneIn}
+		if err := allDone(Run(c)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet(t *testing.T) {
+	t.Parallel()
+	for _, down := range [][]int{nil, {3}, {1, 2, 3}} {
+		c := Quiet(1, job.Seal, 4, 60)
+		c.Files[0].Checksum, c.WrongHash, c.Brief = true, true, true
+		if len(down) > 1 { // so that its own share is wrong
+			c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+		}
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: down}}
+		if r := Run(c); r.Peers[0].Fail == nil {
+			t.Errorf("with %v down, it is not: %v", down, r.Err)
+		}
+	}
+}
