@@ -13,9 +13,10 @@ func TestAPeerBehindAStaleCacheFinishesUnderASeal(t *testing.T) {
 	t.Parallel()
 	c := Quiet(1, job.Seal, 4, 60)
 	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
-	broken := allDone(Run(c))
-	if broken != nil && !strings.Contains(broken.Error(), "gives up on a sound job") {
-		t.Fatal(broken)
+	r := Run(c)
+	broken := r.Peers[0].Fail
+	if r.Err != nil || broken != nil && !strings.Contains(broken.Error(), "does not match the seal") {
+		t.Fatal(r.Err, broken)
 	}
 	knownbug.Expect(t, "seal-fails-stale-peer", broken)
 }
@@ -43,6 +44,31 @@ func TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet(t *testing.T) {
 		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: down}}
 		if r := Run(c); r.Peers[0].Fail == nil {
 			t.Errorf("with %v down, it is not: %v", down, r.Err)
+		}
+	}
+}
+
+func TestOneNodeThatBlamesASoundSealFailsNoOther(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []Fault{{Kind: Outage, Peers: first(4)}, {Kind: Pause, Peers: []int{1, 2, 3}}} {
+		for _, seats := range []bool{false, true} {
+			c := followed(job.Seal, 4, 1, true)
+			if c.VaultRate, c.Brief = 2, true; seats {
+				c = WithSeats(c)
+				c.Followers = 0
+				if stall.Kind == Pause {
+					stall.Peers = []int{1, 2}
+				}
+			}
+			c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+			stall.At, stall.For = 8*time.Second, 3*time.Minute
+			c.Faults = []Fault{stall}
+			r := Run(c)
+			for id, o := range r.Peers {
+				if (o.Fail != nil) != (id == 0) || (o.Done == 0) != (id == 0) {
+					t.Errorf("%s, seats %v: node %d is done after %v, and fails with %v (%v)", stall.Kind, seats, id, o.Done, o.Fail, r.Err)
+				}
+			}
 		}
 	}
 }

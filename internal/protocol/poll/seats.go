@@ -22,12 +22,17 @@ func (p *Poller) See(holders []wire.Holder, self int64) {
 
 // visitMember begins a visit to a member of the roster, or to whoever holds that seat.
 func (p *Poller) visitMember(peer int) {
+	var v *visit
 	switch {
 	case !p.state.Job.Seats:
-		p.begin(peer, "").member = true
+		v = p.begin(peer, "")
 	case p.holders != nil && p.holders[peer] != "":
-		p.begin(step.Follower, p.holders[peer]).member = true
+		v = p.begin(step.Follower, p.holders[peer])
+	default:
+		p.heard[peer] = gone
+		return
 	}
+	v.member, v.seat = true, peer
 }
 
 func (p *Poller) seatReason() string {
