@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/ed25519"
-	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
 	"time"
 
 	"mete/internal/event"
@@ -19,7 +17,7 @@ import (
 // The coordinator and a peer talk over the launcher's standard input and output, in lines of JSON:
 //
 //	peer         Build
-//	coordinator  the Task, which alone is in gob, and a post, if that build is its own
+//	coordinator  the Task, which alone is in gob, its files, and a post, if that build is its own
 //	peer         Ready
 //	coordinator  a Round, any number of times
 //	peer         Job, Event, Log and End, each with its round's number
@@ -27,42 +25,6 @@ import (
 //	coordinator  closes the input, on which the peer stops and exits
 //
 // Only the first line must keep its form, since both sides run the same build after that.
-
-// A Task is what every host is to do. It may hold secrets, so it travels only on standard input.
-type Task struct {
-	URL, Out string
-	Flags    map[string][]string // the values of each flag of 'mete get'
-	Files    map[string]File     // by the flag that names each
-	Env      map[string]string   // an empty variable is to be unset
-}
-
-// encode returns the task as it is sent. JSON would change each byte of a path or a password that is not UTF-8.
-func (t Task) encode() []byte {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(t); err != nil {
-		panic(err) // it is plain data
-	}
-	return encoded.Bytes()
-}
-
-// A File is one of the coordinator's that every host needs.
-type File struct {
-	Path string // on the coordinator
-	Data []byte
-}
-
-// Open returns a copy that has no name, and so cannot outlive this process.
-func (f File) Open() (*os.File, error) {
-	file, err := namelessFile()
-	if err != nil {
-		return nil, err
-	}
-	if _, err := file.WriteAt(f.Data, 0); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
-}
 
 // A post tells a peer who it is.
 type post struct {

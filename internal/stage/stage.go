@@ -10,6 +10,7 @@
 //	launch.go    runs the launcher
 //	program.go   sends this program to a host that lacks it
 //	messages.go  what the two sides say
+//	task.go      what the hosts are to do, and the files that go with it
 //	peer.go      the side that runs on a host
 //	orphan.go    waits for an earlier peer on the same host
 //	port.go      a peer's port and address
