@@ -145,6 +145,9 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	options := p.options // an agent loads its configuration from two goroutines
 	options.NoLiars, options.HangUpsDeny, options.SumsWaived = !terms.Declaration.Byzantine, terms.SkipUnfitSeal, terms.SkipWeakChecksums
 	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, options); err == nil {
+		if endpoint := cfg.Source.Traits().Endpoint; endpoint != "" {
+			cfg.Policy.Host += depot.AtEndpoint + endpoint
+		}
 		cfg.ReadTwice = p.readTwice.from(cfg.Source)
 		cfg.Policy.ReadTwice, cfg.Policy.SumsWaived = cfg.ReadTwice, terms.SkipWeakChecksums
 		cfg.Policy.ReadOnce = p.readTwice == "never"

@@ -178,7 +178,11 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
 		return nil
 	}
-	subject.Last.Unchanged = s.unchanged
+	ofAnotherCopy := subject.Last.Whole && s.folder == nil // which only the vault's sums have tied to the vault's bytes
+	subject.Last.Unchanged = func(was, is seal.Entry) bool {
+		summed := is.Checksum.Sum() != "" && (!s.skipWeak || is.Checksum.Trusted())
+		return (!ofAnotherCopy || summed) && s.unchanged(was, is)
+	}
 	if s.cut.pieceSize == 0 {
 		subject.PieceChunks = subject.Last.PieceChunks(subject.PieceChunks, subject.ChunkSize)
 	}

@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"strings"
 	"time"
 
 	"mete/internal/dataset"
@@ -37,3 +38,11 @@ type Policy struct {
 
 // A ConfirmSum asks the vault for the real checksum of a file whose sum is presumed. It may have none.
 type ConfirmSum func(dataset.File) (dataset.Checksum, error)
+
+// AtEndpoint joins a bucket to its store, in a Policy's Host.
+const AtEndpoint = " at "
+
+// HasHost reports whether a job's record names this policy's host. Earlier releases recorded a bucket without its store.
+func (p Policy) HasHost(recorded string) bool {
+	return p.Host == recorded || strings.HasPrefix(p.Host, recorded+AtEndpoint)
+}

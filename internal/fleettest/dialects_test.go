@@ -34,12 +34,13 @@ func (d dialect) isPlainServer() bool { return d == asNginx || d == asCaddy || d
 type site struct {
 	*Fleet
 	dialect
-	uploaded []byte // if not nil, every ETag is made of this
-	writes   atomic.Int64
-	sent     atomic.Int64           // bytes of ranges
-	denies   atomic.Bool            // the folder "sub" is left out of indexes, and denied
-	fallback atomic.Bool            // a missing name gets a page
-	before   atomic.Pointer[func()] // is called before each request
+	uploaded  []byte // if not nil, every ETag is made of this
+	fixedETag string // if not empty, every file has this
+	writes    atomic.Int64
+	sent      atomic.Int64           // bytes of ranges
+	denies    atomic.Bool            // the folder "sub" is left out of indexes, and denied
+	fallback  atomic.Bool            // a missing name gets a page
+	before    atomic.Pointer[func()] // is called before each request
 }
 
 func newSite(f *Fleet, d dialect) *site {
@@ -103,7 +104,9 @@ func (s *site) serve(w http.ResponseWriter, r *http.Request, vault http.Handler)
 }
 
 func (s *site) etag(data []byte, modified time.Time) string {
-	if s.dialect == asHTML { // as Apache spells it
+	if s.fixedETag != "" {
+		return s.fixedETag
+	} else if s.dialect == asHTML { // as Apache spells it
 		return fmt.Sprintf(`"%x-%x"`, len(data), modified.UnixMicro())
 	} else if s.isPlainServer() {
 		return fmt.Sprintf(`"%x-%x"`, modified.Unix(), len(data))

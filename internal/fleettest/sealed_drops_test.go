@@ -3,6 +3,7 @@ package fleettest
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -87,5 +88,35 @@ func TestAHiddenFileThatASealOfTheListingLacksIsBlamedOnTheSeal(t *testing.T) {
 		f.Mete(append(seal, "--from", s.path(""))...)
 		get()
 		f.Peers[0].AwaitDone()
+	})
+}
+
+func TestFilesBehindALinkThatNginxListsAsBrokenAreKept(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newSite(f, asNginx), f.Peers[0]
+		s.put("a", Chunks(1, "a"))
+		s.put("sub/big/b", Chunks(1, "b"))
+		s.start(p, "get", "--trust-mtime").AwaitExit(0)
+		whole := f.Vault.Sum()
+		f.Must(os.RemoveAll(s.path("sub/big")))
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/vault/sub/" {
+				fmt.Fprint(w, `[{"name":"big","type":"other","mtime":"Thu, 01 Jan 1998 00:00:00 GMT"}]`)
+			}
+			return r.URL.Path == "/vault/sub/"
+		})
+		s.start(p, "get", "--trust-mtime")
+		refuses(p, "can no longer follow", whole)
+	})
+}
+
+func TestASealOfTheVaultReusesNoHashOfThePublishersCopy(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(2, "served"))
+		out, own := filepath.Join(f.Dir, "seal"), filepath.Dir(f.WriteFile("own/a", Chunks(2, "own")))
+		seal := []string{"seal", f.Vault.URL("publisher"), "--out", out, "--reuse", out, "--chunk-size", fmt.Sprint(ChunkSize)}
+		f.Mete(append(seal, "--from", own)...)
+		f.Mete(seal...)
+		f.Peers[0].Get("--seal", out).AwaitExit(0)
 	})
 }

@@ -43,7 +43,7 @@ func (h *importer) takeLoose(bases []*Replica, p depot.Policy) error {
 // heirsOfReads returns, by this job's file, the file of j for which a read of that is as good as j's own.
 func (r *Replica) heirsOfReads(j *job.Job, p depot.Policy, bases []*Replica) map[int]int {
 	// Under a seal no read is pinned to a version, so only a seal can judge it.
-	if sealed := len(j.SealPages) > 0; !sealed && (len(r.Job.SealPages) > 0 || r.host != p.Host) || r.refuted() {
+	if sealed := len(j.SealPages) > 0; !sealed && (len(r.Job.SealPages) > 0 || !p.HasHost(r.host)) || r.refuted() {
 		return nil
 	}
 	heirs, blamed := map[int]int{}, r.blamed(bases)

@@ -13,6 +13,8 @@ import (
 type Last struct {
 	// Unchanged reports whether a file that has kept its name and size has kept its bytes. ParseLast sets it to go by the vault's word.
 	Unchanged func(was, is Entry) bool
+	// Whole is as in Fit. The hashes are then of the publisher's own files.
+	Whole bool
 
 	format    uint32
 	pieceSize int
@@ -32,7 +34,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
 	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
 		at, decode, weigh = t.index.Records, importRecords, jsonWeight

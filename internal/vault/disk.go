@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/source/folder"
@@ -27,6 +28,7 @@ func OnDisk(path string) (Data, error) {
 }
 
 func (d disk) Open(name string) (*Object, error) {
+	d.ForgetDevices(time.Second) // not for each read, since on Lustre it takes a question to every server
 	f, err := d.Root.Open(name)
 	if err != nil {
 		return nil, err
@@ -36,6 +38,9 @@ func (d disk) Open(name string) (*Object, error) {
 }
 
 func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
+	if prefix == top {
+		d.ForgetDevices(0)
+	}
 	files, err := d.Root.Folder(top, prefix, folder.FollowWithinRoot)
 	return slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular }), err
 }

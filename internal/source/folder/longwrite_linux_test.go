@@ -24,7 +24,7 @@ func TestAFileIsNotReadInTheMiddleOfOneLongWrite(t *testing.T) {
 	for b[0] == 0 && err == nil && len(written) == 0 {
 		_, err = writer.ReadAt(b, 0)
 	}
-	file, err := (&Root{folder: dir}).Open("a")
+	file, err := (&Root{askDisk: timekeepingAt, folder: dir}).Open("a")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -61,10 +61,7 @@ func TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid(t *testing.T) {
 	knownbug.Expect(t, "upgrade-splits-fuse-fleet", broken)
 }
 
-// MakeUpInodes has a Root take the disk of a path for one that numbers its files afresh.
-func (r *Root) MakeUpInodes(path string) error {
-	var st unix.Stat_t
-	err := unix.Stat(path, &st)
-	r.devices.Store(st.Dev, unsureInodes)
-	return err
+// MakeUpInodes has a Root find, when it next asks, that its disks number their files afresh.
+func (r *Root) MakeUpInodes() {
+	r.askDisk = func(string, uint64) (timekeeping, error) { return unsureInodes, nil }
 }

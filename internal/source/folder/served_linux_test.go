@@ -5,10 +5,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/knownbug"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
@@ -86,16 +88,40 @@ func TestAVaultThatLeavesOutInodesGivesItsFormerETags(t *testing.T) {
 	dir := t.TempDir()
 	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
 	for _, path := range []string{dir, dir + "/a"} {
-		data, err := vault.OnDisk(path)
-		Must(t, err)
-		v, err := vault.New(vault.Config{Data: data})
-		Must(t, err)
-		src := MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
-		was := MustList(t, src)[0]
-		Must(t, data.(interface{ MakeUpInodes(string) error }).MakeUpInodes(dir+"/a"))
+		serve := func(inodesMadeUp bool) source.Source {
+			data, err := vault.OnDisk(path)
+			if Must(t, err); inodesMadeUp {
+				data.(remountable).MakeUpInodes()
+			}
+			v, err := vault.New(vault.Config{Data: data})
+			Must(t, err)
+			return MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
+		}
+		was, src := MustList(t, serve(false))[0], serve(true)
 		is := MustList(t, src)[0]
 		if former := src.Traits().FormerVersion(t.Context(), is); is.Same(was) || former != was.Version {
 			t.Errorf("%s has become %s, which is said to have been %s", was.Version, is.Version, former)
 		}
 	}
+}
+
+type remountable interface{ MakeUpInodes() }
+
+func TestAVaultNoticesAnotherFileSystemOnItsDevice(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
+	faketime.Test(t, func(t *testing.T) {
+		for path, after := range map[string]time.Duration{dir: 0, dir + "/a": time.Second} {
+			data, err := vault.OnDisk(path)
+			Must(t, err)
+			_, err = vault.Files(data)
+			Must(t, err)
+			data.(remountable).MakeUpInodes()
+			time.Sleep(after)
+			if files, err := vault.Files(data); err != nil || !files[0].Dated {
+				t.Errorf("it still vouches for %+v (%v)", files, err)
+			}
+		}
+	})
 }

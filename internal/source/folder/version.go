@@ -43,15 +43,28 @@ const (
 	unsureInodes // as madeUpTimes, and the mount may make up its inode numbers too, as sshfs does
 )
 
-// hasChangeTime reports whether the file at path has a change time that no program can set.
-func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
-	kept, known := r.devices.Load(st.Dev)
-	if !known {
-		var err error
-		if kept, err = timekeepingAt(path, uint64(st.Dev)); err == nil {
-			r.devices.Store(st.Dev, kept)
-		}
+// timekeepingAt is the function of that name, but remembers each device's answer.
+func (r *Root) timekeepingAt(path string, st *unix.Stat_t) timekeeping {
+	if kept, known := r.devices.Load(st.Dev); known {
+		return kept.(timekeeping)
 	}
+	kept, err := r.askDisk(path, uint64(st.Dev))
+	if err == nil {
+		r.devices.Store(st.Dev, kept)
+	}
+	return kept
+}
+
+// ForgetDevices drops what is known of each disk, unless it did so within an interval. Another file system may be mounted under the same number.
+func (r *Root) ForgetDevices(interval time.Duration) {
+	if last := r.forgotten.Load(); last == nil || time.Since(*last) >= interval {
+		r.devices.Clear()
+		r.forgotten.Store(new(time.Now()))
+	}
+}
+
+// hasChangeTime reports whether the file at path has a change time that no program can set.
+func (r *Root) hasChangeTime(path string, st *unix.Stat_t, kept timekeeping) bool {
 	if kept == layeredTimes {
 		return st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
 	}
@@ -61,8 +74,9 @@ func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
 // describe returns the plain file of this name, which lies at path.
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
-	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
-	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes {
+	kept := r.timekeepingAt(path, st)
+	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st, kept), ModTime: modTime(st)}
+	if kept == unsureInodes {
 		f.Version = versionWithoutInode(st)
 	}
 	return f

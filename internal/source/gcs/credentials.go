@@ -53,10 +53,15 @@ func (t *tokens) mayHaveLapsed(from *supply, token *oauth2.Token, status int) bo
 		from.onTrial.Store(false)
 		return false
 	}
+	t.replace(from)
+	return !from.onTrial.Load() || !token.Valid()
+}
+
+// replace has credentials sought again, unless that supply has been replaced already.
+func (t *tokens) replace(refused *supply) {
 	next := &supply{source: sync.OnceValue(t.find)}
 	next.onTrial.Store(true)
-	t.current.CompareAndSwap(from, next)
-	return !from.onTrial.Load() || !token.Valid()
+	t.current.CompareAndSwap(refused, next)
 }
 
 // newFinder takes credentials from a file. With none it uses Google's default credentials, but only for Google's own endpoint.

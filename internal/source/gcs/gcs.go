@@ -170,6 +170,8 @@ func (s *store) get(ctx context.Context, path string, query url.Values, off, n i
 	r := refusal(resp, token == nil)
 	if lapsed {
 		r.Fatal = nil
+	} else if token == nil && backend.Denied(r) { // the search for credentials may have failed only for a moment
+		s.tokens.replace(supply)
 	}
 	return nil, r
 }

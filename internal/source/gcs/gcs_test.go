@@ -204,3 +204,18 @@ func TestOnlyTheRefusalOfANewTokenIsFinal(t *testing.T) {
 		t.Errorf("with every token refused, and %d issued: %v", issued.Load(), err)
 	}
 }
+
+func TestADocumentThatIsStoredCompressedIsUnpacked(t *testing.T) {
+	t.Parallel()
+	o := source.Options{Dial: OnlyLoopback(t), Endpoint: Listen(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		packed := gzip.NewWriter(w)
+		fmt.Fprint(packed, "sums")
+		packed.Close()
+	}))}
+	d, err := source.NewDocument(t.Context(), "gs://vault/SUMS", "gs://vault/", o)
+	Must(t, err)
+	if text, err := Fetch(t.Context(), d, 100); string(text) != "sums" {
+		t.Errorf("got %q, %v", text, err)
+	}
+}

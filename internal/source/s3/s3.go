@@ -41,6 +41,7 @@ type Bucket struct {
 	clock       *rest.Clock // sends reads of chunks; the client sends all else through a PatientClient
 	protected   bool
 	atAWS       bool
+	endpoint    string // as in backend.Traits
 	client      *s3.Client
 	bucket, key string
 	options     backend.Options
@@ -111,7 +112,9 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 	at, _ := url.Parse(cmp.Or(aws.ToString(client.Options().BaseEndpoint), "https:"))
 	s := &Bucket{clock: clock, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
 		tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}
-	s.atAWS = at.Host == "" || rest.AtAWS(at.Hostname())
+	if s.atAWS = at.Host == "" || rest.AtAWS(at.Hostname()); !s.atAWS {
+		s.endpoint = at.Host
+	}
 	s.region.Store(&c.Region)
 	return s, nil
 }
@@ -136,7 +139,7 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Endpoint: s.endpoint, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
 }
 
 func (s *Bucket) List(ctx context.Context) (backend.Listing, error) {

@@ -1,0 +1,80 @@
+package fleettest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+)
+
+// readsChunks requires the vault to send so many chunks of data during a step.
+func (s *site) readsChunks(want int64, step func()) {
+	s.Helper()
+	s.sent.Store(0)
+	if step(); s.sent.Load() != want*ChunkSize {
+		s.Errorf("%d bytes were read, and not %d chunks", s.sent.Load(), want)
+	}
+}
+
+func TestANightWithNoSealKeepsWhatCameUnderOne(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asS3)
+		get := func() { s.start(f.Peers[0], "get").AwaitExit(0) }
+		s.put("a", Chunks(2, "a"))
+		get()
+		s.put("b", Chunks(20, "b"))
+		f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
+		get()
+		f.Must(os.Remove(s.path(".mete.seal")))
+		s.put("c", Chunks(1, "c"))
+		s.readsChunks(1, get)
+	})
+}
+
+func TestACappedAgentPaysForARepeatedUploadOnlyOnce(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newGateway(f), f.Peers[0]
+		s.start(p, "agent", "--settle", "1s")
+		p.AwaitCurrent()
+		s.put("a", s.uploaded)
+		s.sent.Store(0)
+		for range 2 {
+			p.Stop()
+			s.start(p, "agent", "--settle", "1s", "--max-reads", "100").Await("raise --max-reads")
+			time.Sleep(3 * time.Minute)
+		}
+		if sent := s.sent.Load(); sent > 100*ChunkSize {
+			f.Errorf("it read %d bytes", sent)
+		}
+	})
+}
+
+func TestACappedMemberTakesARepeatedUploadFromTheOthers(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		s := newGateway(f)
+		for range 2 {
+			s.start(f.Peers[0], "get", "--beta", "0.34", "--max-reads", "10")
+			for _, p := range f.Peers[1:] {
+				s.start(p, "get", "--beta", "0.34")
+			}
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
+			s.put("a", s.uploaded)
+		}
+	})
+}
+
+func TestLateChecksumsKeepWhatWasSavedOfARewrittenObject(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p, friday := newGateway(f), f.Peers[0], Chunks(rewrittenChunks, "friday")
+		s.start(p, "get", "--skip-weak-checksums").AwaitExit(0)
+		s.put("a", friday)
+		s.readsChunks(rewrittenChunks, func() {
+			s.start(p, "get", "--skip-weak-checksums", "--max-reads", "200").Await("raise --max-reads")
+			p.Stop()
+			s.start(p, "get", "--skip-weak-checksums", "--checksums", s.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(friday))))
+			p.AwaitDone()
+		})
+	})
+}
