@@ -30,3 +30,9 @@ let a lagging mirror pass (`TestALinkToTheLatestTreeHidesNoLaggingMirror`).
 **What no time shows.** Python's index has none. A lag of under a minute is not seen, nor one that looks just like a zone
 or like summer time. Nor, west of UTC and with nothing to show the zone, is a lag of less than that zone's offset.
 To refuse all such trees would refuse most sound mirrors.
+
+**No program can see that lag.** Let the index name `a` and `b` and give no times, and let `b` be redirected to a mirror. In one world
+the new release changes only `a`. In the other it changes `b` too, and the mirror is behind. The index, the answers for `a`, the redirect
+and the mirror's answers are the same in both, byte for byte, since no request reaches the new `b`. So whatever a program does in the
+first it does in the second. It can refuse both, and so every unchanged file of every such mirror, for good. Or it can copy what the
+vault serves, as mete does. `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` is expected to fail.

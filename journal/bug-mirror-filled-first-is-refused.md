@@ -8,6 +8,14 @@ tool that keeps no times. `get` and `mete seal` both refuse the tree.
 **Cause.** The guard against [lagging mirrors](bug-lagging-mirror-mixes-releases.md) takes any older time for an older
 release. Sizes and times cannot tell the two cases apart.
 
-**Still open.** The error and the upgrade notes name the ways on: a manifest, or `--skip-unfit-seal`.
+**Still open,** as no program could mend both this and that bug. Take an index that lists a file as of 12:00:05, and a mirror that
+serves it as of 12:00:00, at the listed size. In one world the mirror was filled first. In the other, a release of 12:00:00 was
+corrected five seconds later, and the mirror lacks the correction. The index's server sends no bytes of its own, so every request has
+the same answer in both. To copy in the first is to say `done` with an old file in the second. A limit on the lag only moves
+the two times. We keep the refusal, which comes before any read. The error and the upgrade notes name the ways on: a manifest, or
+`--skip-unfit-seal`.
+
+The same holds for what is left of html-index-refuses-sound-redirects: a small stub in an HTML index, which is redirected to an older
+and larger file. We weighed reading the index's sizes. But a file that has shrunk, on a mirror that is behind, shows just those sizes and times.
 
 **Test.** `TestAMirrorMayBeFilledBeforeTheListedTree` in internal/fleettest shows it.

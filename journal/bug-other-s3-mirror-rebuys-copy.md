@@ -5,9 +5,10 @@
 **How it shows.** Two stores outside AWS have the same bucket, bytes and ETags, each with its own times. After `AWS_ENDPOINT_URL`
 changed, a peer read all 100 of its chunks again.
 
-**Cause.** Outside AWS the [time of writing](time-of-writing.md) is part of an object's version. A copy's record does not name the
-endpoint, so a mirror's time looks like an overwrite.
+**Cause.** Outside AWS the [time of writing](time-of-writing.md) is part of an object's version. So a mirror's time looks like an overwrite.
 
-**Still open.** No mend was tried. One would record the endpoint, and must not hide an overwrite behind a gateway that has two names.
+**Still open.** The record [now names the endpoint](bug-other-endpoint-keeps-old-bytes.md), but that does not help. One gateway may have
+two names. If its file was overwritten, the second name shows the old ETag and a new time, just as a sound mirror does. Only a read of
+every byte tells them apart. For the same reason peers on two such buckets cannot share a job (mirrored-buckets-split-fleet).
 
 **Test.** `TestAPeerThatMovesToAnotherS3EndpointKeepsItsCopy` in internal/fleettest shows it.

@@ -48,3 +48,20 @@ func TestALinkToNothingMayBeTheMarker(t *testing.T) {
 		knownbug.Expect(f.T, "dangling-marker-link-refused", refusalOf(run, "lacks its marker"))
 	})
 }
+
+func TestATreeThatChangesIsNotCalledAnOutage(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asS3)
+		s.put("a", Chunks(1, "a"))
+		s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Query().Has("list-type") && s.writes.Load() < 4 {
+				s.put("a", Chunks(1, "a"))
+			}
+			return false
+		})
+		run := s.start(f.Peers[0], "get")
+		if run.AwaitExit(0); run.Count("did not answer") > 0 || run.Count("the vault is changing") == 0 {
+			f.Error(run.Output())
+		}
+	})
+}

@@ -212,7 +212,7 @@ func All(out string) (jobs []*Replica) {
 // no hash says so. To read it afresh instead would make a peer pay for moving to a true mirror.
 // lacks, if not nil, reports whether j still needs a file.
 func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) bool) error {
-	if p.Mirror || r.host == "" || r.host == p.Host || len(j.SealPages) > 0 {
+	if p.Mirror || r.host == "" || p.HasHost(r.host) || len(j.SealPages) > 0 {
 		return nil
 	}
 	for _, pair := range pairs(j, r) {

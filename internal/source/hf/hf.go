@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -27,7 +28,12 @@ type hub struct {
 	token  string
 	tree   string // the URL that lists the revision
 	files  string // the URL below which its files lie
+
+	denials atomic.Int64 // by the storage, since it last sent a file
 }
+
+// denialsBorne is how many times in a row the storage may deny what the Hub has just allowed. Many reads can meet one hiccup.
+const denialsBorne = 20
 
 // locationForm has the kind of repository, its name, the revision and the path.
 var locationForm = regexp.MustCompile(`(?s)^(?:(models|datasets|spaces)/)?(\w[\w.-]*/\w[\w.-]*)(?:@(refs/(?:pr|convert)/[\w.-]+|[^/?:@.][^/?:@]*))?(?:/(.*))?$`)
@@ -167,6 +173,10 @@ func (h *hub) send(ctx context.Context, method, address string, off, n int64) (*
 		req.Header.Set("Authorization", "Bearer "+h.token)
 	}
 	resp, err := h.client.Send(req, off, n)
+	fromStorage := err == nil && resp.Request.URL.Host != req.URL.Host
+	if fromStorage && resp.StatusCode < http.StatusMultipleChoices {
+		h.denials.Store(0)
+	}
 	if err != nil || resp.StatusCode < http.StatusMultipleChoices || method == http.MethodHead && describesLargeFile(resp) {
 		return resp, err
 	}
@@ -177,6 +187,8 @@ func (h *hub) send(ctx context.Context, method, address string, off, n int64) (*
 		r.Fatal = errGated
 	case code == "RevisionNotFound":
 		r.Fatal = fmt.Errorf("%w; the repository has no such revision (write a slash in one as %%2F)", backend.ErrNotFound)
+	case r.Status == http.StatusForbidden && fromStorage && h.denials.Add(1) <= denialsBorne:
+		r.Fatal = nil
 	case r.Status == http.StatusUnauthorized: // which is also the answer for a repository that does not exist
 		r.Fatal = fmt.Errorf("%w; check the repository's name (a dataset's starts with datasets/), and HF_TOKEN if it is private", backend.ErrDenied)
 	}

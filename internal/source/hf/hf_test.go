@@ -134,3 +134,17 @@ func TestAdvice(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALastingDenialByTheStorageIsFinal(t *testing.T) {
+	t.Parallel()
+	src := mockHub(true).At(t, "", Canned(302, "", "Location", Listen(t, Canned(403, ""))))
+	for n := range 1000 {
+		if _, err := src.Open(t.Context(), dataset.File{Name: "a", Size: 1}, 0, 1); source.Fatal(err) {
+			if n == 0 {
+				t.Errorf("one denial is final: %v", err)
+			}
+			return
+		}
+	}
+	t.Error("it is asked for ever")
+}
