@@ -54,11 +54,12 @@ func firstMatch(patterns []string, c *x509.Certificate, fits func(pattern, name 
 
 // admits reports whether a pattern for followers or viewers covers a name. Case does not count in a host's name.
 // A pattern for hosts covers no URI, since whoever may have some URI can end its path in any host's name.
+// One that ends in * fixes no domain, so it is not just for hosts.
 func admits(pattern, name string, isHost bool) bool {
 	if isHost {
 		return matches(strings.ToLower(pattern), strings.ToLower(name))
 	}
-	return (pattern == "*" || strings.ContainsAny(pattern, ":/")) && matches(pattern, name)
+	return (strings.HasSuffix(pattern, "*") || strings.ContainsAny(pattern, ":/")) && matches(pattern, name)
 }
 
 // denies reports whether an entry of Roster.Deny covers a name. The entry may be the name as status shows it.

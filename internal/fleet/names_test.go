@@ -54,7 +54,7 @@ func TestAFollowersNameIsPlainTextThatDenyTakes(t *testing.T) {
 func TestAPatternForHostsAdmitsNoURI(t *testing.T) {
 	t.Parallel()
 	const uri = "spiffe://elsewhere/x.batch.test"
-	for pattern, want := range map[string]bool{"*.batch.test": false, "spiffe*": false, "*": true, "spiffe://elsewhere/*": true, "*/x.batch.test": true} {
+	for pattern, want := range map[string]bool{"*.batch.test": false, "*x*.test": false, "spiffe*": true, "*batch*": true, "*": true, "spiffe://elsewhere/*": true, "*/x.batch.test": true} {
 		_, admit := certified(t, pattern)
 		if _, err := admit(uri); (err == nil) != want {
 			t.Errorf("%q should admit %s: %t (%v)", pattern, uri, want, err)
