@@ -7,6 +7,6 @@ they all failed with "it has no checksums".
 
 **Cause.** Any other text ended the wait, and a list that could not be parsed was no sign of an upload.
 
-**Fix.** It is one, like a list that the vault belies. So once the data has changed in a run, hosts wait for it for up to 15 minutes.
+**Fix.** It is one, like [any refusal of a listing](bug-emptied-folder-fails-stage.md). So once the data has changed in a run, hosts wait for it for up to 15 minutes.
 
 **Test.** `TestStageWaitsForAManifestThatIsBeingWritten`. Its cases with a seal passed before the fix too.

@@ -19,6 +19,7 @@ import (
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/resolve"
+	"mete/internal/runner"
 	"mete/internal/source"
 	"mete/internal/stage"
 )
@@ -36,7 +37,7 @@ func stagePeerCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			system := systemOf(cmd.Context())
 			defer system.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)() // so that it saves its work when the coordinator is killed
-			peer := &stage.Peer{Version: version(), In: cmd.InOrStdin(), Out: system.Stdout, Work: workOn}
+			peer := &stage.Peer{Version: version(), In: cmd.InOrStdin(), Out: system.Stdout, Work: (&stagedHost{misfits: runner.Misfits{}}).workOn}
 			peer.Check = func(task stage.Task) error { return checkApart(task.URL, task.Out) }
 			if len(args) > 0 {
 				peer.Unpacked = args[0]
@@ -46,16 +47,25 @@ func stagePeerCommand() *cobra.Command {
 	}
 }
 
+// A stagedHost is what a host remembers from round to round.
+type stagedHost struct {
+	hadJob, hadFiles, hadSeal bool
+
+	mu         sync.Mutex
+	misfits    runner.Misfits
+	blindTries int // see nextTry
+}
+
 // workOn runs 'mete get' for one round. If a release has come in mid-run, it waits for that upload to end.
-func workOn(ctx context.Context, a stage.Assignment) stage.End {
+func (h *stagedHost) workOn(ctx context.Context, a stage.Assignment) stage.End {
 	if err := backoff.Sleep(ctx, a.Pause); err != nil {
 		return stage.End{Cause: stage.Failed, Reason: err.Error()}
 	}
 	sentVariables(a.Env).adopt()
 	for try, since := 0, time.Now(); ; try++ {
-		attempt := stagedGet{Assignment: a}
+		attempt := stagedGet{Assignment: a, host: h}
 		end, err := attempt.run(ctx)
-		if attempt.job.Load() != nil || !mayBeUploading(a.Round, err, time.Since(since)) {
+		if ctx.Err() != nil || attempt.job.Load() != nil || !attempt.mayBeUploading(err, time.Since(since)) {
 			return end
 		}
 		if try == 0 {
@@ -70,7 +80,10 @@ func workOn(ctx context.Context, a stage.Assignment) stage.End {
 // A stagedGet is one 'mete get' on a host.
 type stagedGet struct {
 	stage.Assignment
-	job atomic.Pointer[stagedJob] // the last that it has begun
+	host   *stagedHost
+	flags  *getFlags
+	vetted bool                      // the vault's listing has made a job
+	job    atomic.Pointer[stagedJob] // the last that it has begun
 }
 
 // run also returns the error behind the End.
@@ -88,9 +101,9 @@ func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
 	case changed && began && err != errRepublished && resolve.IsURL(g.seal) && !s.awaitPublisher(ctx, end.Reason): // another round would pay to fail the same seal
 	case changed:
 		end.Cause = stage.Changed
-	case isUsage(err):
+	case isUsage(err) && !s.host.hadJob:
 		end.Cause = stage.Misused
-	case !began && !s.Moved && (isHalfUploaded(err) || isDoubtful(err)):
+	case !began && !s.Moved && s.findsNoRelease(err):
 		end.Cause = stage.Absent
 	}
 	return end, err
@@ -104,6 +117,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	g.member, g.seed = &member{s.Roster, s.Key, s.Transport}, cmp.Or(s.Seed, g.seed)
+	s.flags, g.vet = g, s.vet
 	g.observe = func(e event.Event) {
 		if e.Event != event.Failed || g.manifests.Local() {
 			s.Report(e)

@@ -5,14 +5,19 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/event"
+	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/resolve"
 	"mete/internal/runner"
@@ -27,13 +32,33 @@ func isHalfUploaded(err error) bool {
 	return errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
 }
 
-func isDoubtful(err error) bool {
-	return errors.Is(err, source.ErrNotFound) || errors.Is(err, source.ErrChanged) || errors.Is(err, resolve.ErrUnfitChecksums)
+func isUnserved(err error) bool {
+	return errors.Is(err, source.ErrNotFound) || errors.Is(err, source.ErrChanged)
+}
+
+// findsNoRelease reports whether err may only be due to what the vault lists just now. Half an upload can meet any of the refusals of a listing.
+func (s *stagedGet) findsNoRelease(err error) bool {
+	ofThisHost := errors.Is(err, disk.ErrLocked) || errors.Is(err, source.ErrDenied) || errors.As(err, new(syscall.Errno))
+	return isHalfUploaded(err) || isUnserved(err) || err != nil && !s.vetted && !ofThisHost
 }
 
 // mayBeUploading reports whether a host that could begin no job should try again.
-func mayBeUploading(r stage.Round, err error, waited time.Duration) bool {
-	return r.Moved && (isHalfUploaded(err) || isDoubtful(err) && waited < doubtfulWait)
+func (s *stagedGet) mayBeUploading(err error, waited time.Duration) bool {
+	return s.Moved && (isHalfUploaded(err) || s.findsNoRelease(err) && waited < doubtfulWait)
+}
+
+// vet refuses a job that lacks the files, or the seal, that this run has found before. A publisher removes those before an upload.
+func (s *stagedGet) vet(j *job.Job, l resolve.Listing) error {
+	h := s.host
+	hasFiles := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Mode.IsRegular() })
+	switch {
+	case h.hadFiles && !hasFiles && !s.flags.policy.AllowEmpty:
+		return fmt.Errorf("the files that this run began with are %w; if it is to be empty, give --allow-empty", source.ErrNotFound)
+	case h.hadSeal && l.Seal == nil && !s.flags.skipUnfitSeal:
+		return fmt.Errorf("this run began under a seal, but one for the new release is %w; if there is to be none, run it again", source.ErrNotFound)
+	}
+	s.vetted, h.hadJob, h.hadFiles, h.hadSeal = true, true, hasFiles, j.Rule == job.Seal
+	return nil
 }
 
 func sayUploading(a stage.Assignment, why string) {
@@ -57,7 +82,7 @@ type stagedJob struct {
 
 func (j *stagedJob) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	answer, err := j.Source.Open(ctx, f, off, n)
-	if isDoubtful(err) {
+	if isUnserved(err) {
 		j.unserved.Store(&f)
 	}
 	return answer, err
@@ -90,7 +115,23 @@ func (j *stagedJob) misfitReplaced(ctx context.Context) bool {
 	return false
 }
 
-// awaitPublisher reports whether the job's manifest, or the file that has failed it, is replaced within doubtfulWait. It reads none of the data.
+// nextTry returns when to try again though the vault shows no change. Under --ignore-etags it cannot show one. Otherwise
+// a version gets one such try, since it may have come between the read that failed and the snapshot.
+func (s *stagedGet) nextTry(wrong *runner.Snapshot) time.Duration {
+	const soon = 2 * time.Second
+	h := s.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.flags.options.IgnoreETags && s.job.Load().unserved.Load() == nil {
+		h.blindTries++
+		return backoff.Doubled(soon, doubtfulWait, h.blindTries-1)
+	} else if wrong != nil && !h.misfits.Add(wrong) {
+		return soon
+	}
+	return doubtfulWait
+}
+
+// awaitPublisher reports whether the job's manifest, or the file that has failed it, may have been replaced within doubtfulWait. It reads none of the data.
 func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -99,7 +140,11 @@ func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	upload := runner.Upload{Source: s.job.Load().Source, Gap: 3 * time.Second}
-	if wrong := upload.Snapshot(ctx, s.job.Load().out); wrong != nil {
+	wrong := upload.Snapshot(ctx, s.job.Load().out)
+	if gap := s.nextTry(wrong); gap < doubtfulWait {
+		defer time.AfterFunc(gap, func() { stop(errRepublished) }).Stop()
+	}
+	if wrong != nil {
 		watching.Go(func() {
 			upload.AwaitChange(ctx, wrong, stage.LongestUploadPause)
 			stop(errRepublished)

@@ -22,6 +22,11 @@ func (t target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error 
 	if t.serving = !t.doneAt.IsZero(); t.serving {
 		return t.moveToSecondCopy(ctx, j, p)
 	}
+	if t.Vet != nil {
+		if err := t.Vet(j, t.runner.Listing); err != nil {
+			return err
+		}
+	}
 	t.failed = false // a job that failed under one seal is tried afresh under the next
 	t.concluded.Store(false)
 	p.Report = t.report

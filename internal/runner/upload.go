@@ -105,7 +105,7 @@ type Misfits map[string]string
 func (m Misfits) Add(s *Snapshot) (known bool) {
 	known = true
 	for _, f := range s.suspects {
-		known, m[f.Name] = known && f.Version != "" && m[f.Name] == f.Version, f.Version
+		known, m[f.Name] = known && f.Version != "" && !source.AnyVersion(f) && m[f.Name] == f.Version, f.Version
 	}
 	return known
 }
