@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 	"mete/internal/source/folder"
 )
 
@@ -74,6 +76,9 @@ func (v *Vault) digest(f dataset.File) ([]byte, error) {
 		}
 		return sum[:], err
 	})
+	if errors.Is(err, backend.ErrChanged) || errors.Is(err, fs.ErrNotExist) { // so no reader can get this version, and one that wants the file lists again
+		return nil, nil
+	}
 	return sum.([]byte), err
 }
 

@@ -14,12 +14,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"lukechampine.com/blake3"
 
+	"mete/internal/dataset"
 	"mete/internal/faketime"
 	"mete/internal/seal"
 )
@@ -347,5 +349,34 @@ func BenchmarkGenerate(b *testing.B) {
 		if _, err := o.ReadAt(block, off); err != nil && !errors.Is(err, io.EOF) {
 			b.Fatal(err)
 		}
+	}
+}
+
+// growing is data of which each file has changed by the time that it is opened.
+type growing struct{ Data }
+
+func (d growing) Folder(top, prefix string) ([]dataset.File, error) {
+	files, err := d.Data.Folder(top, prefix)
+	for i := range files {
+		files[i].Version = `"earlier"`
+	}
+	return files, err
+}
+
+func TestAFileThatChangesWhileItIsHashedFailsNoListing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	written := os.WriteFile(filepath.Join(dir, "next.tmp"), []byte("so far"), 0o644)
+	data, err := OnDisk(dir)
+	if written != nil || err != nil {
+		t.Fatal(written, err)
+	}
+	v, err := New(Config{Data: growing{data}, Digest: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := httptest.NewRecorder()
+	if v.ServeHTTP(answer, httptest.NewRequest("GET", "/", nil)); answer.Code != http.StatusOK || strings.Contains(answer.Body.String(), "sha256") {
+		t.Errorf("got %d, %s", answer.Code, answer.Body)
 	}
 }
