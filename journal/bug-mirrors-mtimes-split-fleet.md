@@ -7,18 +7,27 @@
 
 **Cause.** A job's name covers each file's ETag, even where a hash names its bytes.
 
-**Fix.** None; it is open. We left the ETag of a hashed file out of the name. That mended this case, and broke a
+**What failed.** We left the ETag of a hashed file out of the name. That mended this case, and broke a
 commoner one. With one peer of four on a mirror that still had the last release, at the same size, its pieces reached
 the others, and they failed with "the checksum is wrong". With the ETag in the name, those three finish. Where peers may
 lie, such a reader would also have signed for wrong bytes.
 
 A mirror that is behind and one that has other mtimes give the same answers to all that is not billed. So a fleet would
 have to join first and part after a mismatch, and [an earlier design that renamed a job in
-mid-sync](bug-early-checksums-stick.md) caused four new bugs. For now the report of another job names the ways on:
-`--seal`, or `--ignore-etags`.
+mid-sync](bug-early-checksums-stick.md) caused four new bugs.
 
-We also weighed having a stalled fleet fall back to a name without ETags. It would not help a minority whose majority has
-finished, liars could force it, and a lagging mirror would then fail every peer. It was not built.
+**Fix.** A job's name keeps its ETags until they leave every peer waiting. A stalled `get` finds that by one circle of visits: more than f
+members are in its job, more than f hang up on it, and it has met a job that differs only in its files' versions. It then moves, with all
+that it has saved, to a job whose name has no versions. Any stalled node that meets that job follows, and a rerun begins there. Each read is still
+held to its own mirror's ETag, and the hashes judge every byte. A later job with no hashes keeps only this peer's own reads of an unfinished one.
 
-**Test.** `TestMirrorsWithOtherMtimesShareAJob` in internal/fleettest is expected to fail.
-`TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` holds any mend to the other case.
+It needs `--faults crash`, since liars could force the move, and a lagging mirror's readers would be convicted.
+
+**Costs.** The move comes after about 20 seconds of waiting, and each part has read its own shares by then: in one run each, 6 peers read 1.4 copies and 42 read 1.3. If a
+mirror that more than f members read is behind, at the same sizes, all now fail the hash, where before all waited. A rerun finishes once it has caught up.
+
+**Still open** for a mirror that at most f members read, since the others finish without moving. So it is for agents, with no roster, and with liars.
+They wait, and name the ways on: `--seal`, or `--ignore-etags`.
+
+**Tests,** in internal/fleettest: `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes` fails without the fix. `TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` and
+`TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` hold it to the other case. `TestMirrorsWithOtherMtimesShareAJob` is expected to fail.

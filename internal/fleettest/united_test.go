@@ -1,0 +1,70 @@
+package fleettest
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+// serveTwoMirrors gives each half of the fleet a mirror. The second half's was filled at another time, with these bytes.
+func serveTwoMirrors(f *Fleet, first, second []byte, filled int64) *site {
+	f.Vault.Put("", first)
+	s := &site{Fleet: f, dialect: asNginx}
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if reader, _, _ := r.BasicAuth(); r.URL.Path != "/ref" {
+			http.NotFound(w, r)
+		} else if slices.Index(f.Peers.Names(), reader)%2 == 0 {
+			s.serveFile(w, r, first, time.Unix(900_000_000, 0))
+		} else {
+			s.serveFile(w, r, second, time.Unix(filled, 0))
+		}
+	})
+	return s
+}
+
+func getFromMirrors(peers Peers, data []byte) {
+	for _, p := range peers {
+		p.Start("get", "http://"+p.Name+":x@"+VaultHost+"/ref", hashFlag(data), "--beta=0.3")
+	}
+}
+
+func TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes(t *testing.T) {
+	Run(t, 6, func(f *Fleet) {
+		data := Chunks(300, "ref")
+		s, nodes := serveTwoMirrors(f, data, data, 800_000_000), slices.Concat(f.Peers, f.Followers(1))
+		getFromMirrors(nodes[1:], data)
+		nodes[1:].AwaitDone()
+		getFromMirrors(nodes[:1], data) // a late member
+		nodes.AwaitDone()
+		nodes.AwaitExit(0)
+		if sent := s.sent.Load(); sent > 3*int64(len(data)) {
+			f.Errorf("the fleet read %d bytes", sent)
+		}
+		s.readsChunks(0, func() {
+			getFromMirrors(nodes, data)
+			nodes.AwaitExit(0)
+		})
+	})
+}
+
+func TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, filled := range map[string]int64{"keeps times": 900_000_000, "keeps none": 900_000_600} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				data := Chunks(300, "new")
+				serveTwoMirrors(f, data, Chunks(300, "old"), 800_000_000)
+				getFromMirrors(f.Peers, data)
+				f.Peers.Await(DoneEvent + `|"failed"`)
+				for _, p := range f.Peers {
+					p.Stop()
+				}
+				serveTwoMirrors(f, data, data, filled)
+				getFromMirrors(f.Peers, data)
+				f.Peers.AwaitDone()
+				f.Peers.AwaitExit(0)
+			})
+		})
+	}
+}

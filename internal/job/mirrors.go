@@ -1,0 +1,41 @@
+package job
+
+import (
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// Mirrors may give the same bytes other ETags. So may a mirror that is behind, whose pieces would fail the
+// whole fleet's hashes. A job's name therefore has the ETags, until that is found to leave every peer waiting.
+// See journal/bug-mirrors-mtimes-split-fleet.md.
+
+// MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
+func (s *Spec) MayUnite() bool {
+	return !s.Declaration.Byzantine && !s.Seats && len(s.SealPages) == 0 && s.HashesEveryByte()
+}
+
+// HashesEveryByte reports whether each file has a trusted hash, and needs no time of writing beside that.
+func (s *Spec) HashesEveryByte() bool {
+	return !slices.ContainsFunc(s.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed })
+}
+
+func (s *Spec) versionOf(f *dataset.File) string {
+	if s.AnyVersion {
+		return ""
+	}
+	return f.Version
+}
+
+// describeUnitedFiles is describeFiles as it would be with AnyVersion.
+func (j *Job) describeUnitedFiles() string {
+	united := Job{Spec: j.Spec, Layout: j.Layout}
+	united.AnyVersion = true
+	return united.describeFiles()
+}
+
+// IsUnitedIn reports whether a description is that of this job with AnyVersion.
+func (j *Job) IsUnitedIn(about string) bool {
+	return j.DiffersOnlyInVersions(about) && strings.Contains(about, j.unitedFiles())
+}
