@@ -50,3 +50,19 @@ The nights that remain were not traced. The draws include followers that come la
 **Not mended.** Of 1,000 nights with faults aimed at the end, 39 leave such a peer without its copy. [partners.md](partners.md) has 38, and 10 for 991d55c.
 On 34 of the 39 the first such peer had already exited by the rule, so its fleet saw just what it sees on a quiet night, and only a longer stay for every fleet could help.
 A stay of six seconds after the last wait was tried. It left 21, and every exit then takes six seconds where one round trip is promised, so it was dropped.
+
+The same 1,000 nights were played again later, and gave 39 again. On 33, every stranded peer had exited by the rule before it lost its disk.
+On the other six, one was still running when it went down, a few seconds at most before the last exit. Those were not traced message by message.
+So the 10 of 991d55c and an exit within a round trip cannot both be had. We kept the exit.
+
+## Fewer rules
+
+We looked for rules that would replace those for [a new seal or roster](../docs/design/leaving.md#a-new-seal-or-roster), and built neither of these.
+
+- **Partners' calls name the version, and not the job.** A finished member on the old roster would then hear the rest finish, which would mend most of
+  [slow-roster-holds-member](bug-slow-roster-holds-member.md) and replace its ten minutes. But two datasets can agree in all that a listing shows, and a false word would strand a peer.
+  Excuses and guests would stay too, since a new roster still brings partners that have left.
+- **One ring for all rosters,** by hashing each key to a place. Most partners would then outlast a change. A new member would still have partners that have left, so excuses stay,
+  and a liar could choose its place by choosing its key.
+
+What did go is the second copy's copying and its retry with links, and the comparison of files' names by which a follower of the last release was known.

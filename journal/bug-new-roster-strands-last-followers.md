@@ -12,4 +12,7 @@ neither the newcomer nor one that had been fetching could finish.
 **Left.** The newcomer still waits until members run, and so do agents, which move by the clock. It has never seen the old roster, so it cannot check the old signatures,
 and to it the finished follower is just what a liar would be. With a trusted hash it could take the bytes provisionally, but any follower could then spoil each try. That was not built.
 
+A model tester found two more ways into such a job once the members have left (removed-seal-strands-last-follower). The seal is removed, with liars declared.
+Or a late seal names a hidden file, which no follower has or may read. dea0d410 has both. The first has a marked test, `TestAFinishedFollowerServesALateOneAfterTheSealIsRemoved`.
+
 **Test.** `TestFollowersKeepTheJobThatTheMembersHaveEndorsed` in internal/fleettest failed before. `TestFinishedFollowersServeALateOneUnderANewRoster` is expected to fail.

@@ -24,6 +24,7 @@ type conduct int
 const (
 	refuses conduct = iota
 	isSilent
+	isPaused // it takes the call, and says nothing
 	works    // it answers that it has not finished
 	finishes // that it has, but it has yet to hear the same
 	releases // that it has, and needs nothing more
@@ -88,7 +89,7 @@ func (r *rig) leavesWithin(d time.Duration, does func(peer int) conduct) bool {
 		for _, dial := range dials {
 			if v, ok := dial.(step.Visit); !ok {
 				r.step(step.DialFailed{Peer: dial.(step.Dial).Peer})
-			} else if c := does(v.Peer); c < works {
+			} else if c := does(v.Peer); c < isPaused {
 				r.step(step.DialFailed{Peer: v.Peer, Visit: true, Refused: c == refuses})
 			} else {
 				r.connect(v.Peer, true, true)
