@@ -119,6 +119,16 @@ func TestRemovingADeadMemberFreesThoseWhoStayForIt(t *testing.T) {
 	}
 }
 
+func TestRekeyingAMemberThatHasLeftKeepsNobodyForARemovedOne(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, dead *Peer) {
+		early[1:].Get()
+		early[0].Get("--linger", "20s").AwaitExit(0)
+		f.Edit("remove", dead.Name)
+		f.Edit("rekey", early[0].Name)
+		early.AwaitExit(0)
+	})
+}
+
 func TestAFinishedMemberThatIsTakenOffTheRosterExits(t *testing.T) {
 	t.Parallel()
 	for _, edit := range []string{"remove", "rekey"} {

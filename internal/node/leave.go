@@ -31,17 +31,21 @@ func (n *Node) announceLeaving() {
 }
 
 // followDismissals tells the core who has left the roster, and so can no longer call. It names nobody if the roster
-// has gained a key, since the wait for the old member then keeps this peer here for the one that takes its place.
+// has gained a member, since the wait for the old member then keeps this peer here for the one that takes its place.
 func (n *Node) followDismissals() {
 	for known := n.cfg.Roster; backoff.Sleep(n.ctx, time.Second) == nil; {
 		latest := n.cfg.Access.Roster()
 		if latest == known {
 			continue
 		}
+		names := map[string]bool{} // a member with a new key is still waited for
+		for _, p := range latest.Peers {
+			names[p.Name] = true
+		}
 		var gone []int
 		retired := n.cfg.Access.Retired(n.cfg.Key) // then nobody will answer it, or call it
 		for member, p := range n.cfg.Roster.Peers {
-			if _, stays := latest.Find(p.Key); !stays || retired {
+			if !names[p.Name] || retired {
 				gone = append(gone, member)
 			}
 		}
