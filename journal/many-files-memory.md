@@ -77,14 +77,18 @@ in package fmt, four or five times a night; `dataset.LineHash` spells the same b
 `TestAnEarlyReleaseCannotParseARecordThatItWouldMisread` now holds for every rule, as no record is JSON alone.
 `TestManyFilesAreAskedAboutOnlyIfASampleSurprises` expects fewer HEADs, as the sample's right guesses are not asked about twice.
 
-## A regression on tmpfs, still open
+## A regression after dea0d410
 
-With 500,000 files on tmpfs, a `get` takes 315 MiB on a night with changes, where dea0d410 took 240. First nights take 239 in both.
-What follows comes from reading the code. No heap profile has confirmed it.
+A lone `get` of 500,000 files on tmpfs took 318 MiB on a night with changes, where dea0d410 took 239. Heap profiles showed four causes, all in fixes.
 
-On tmpfs `HidesWrites` is true, so `entry.untouched` holds for no file. One outgoing file that has no second name on the stage
-then makes `store.Untouched` false. So `reclaimLast` opens the archived jobs, and `store.Reclaim` reads the receipt again, while
-tonight's job is still in memory. An agent's `versions.remove` has the same branch. NFS and FUSE should behave alike, and ext4 and XFS
-only if a file was touched.
+| Cause | Live MiB | Fix |
+|---|--:|---|
+| Outgoing files are hashed on such a disk, which loaded the old record again | 81, at the end | The import keeps the roots of those files alone |
+| The guard against dropped files decoded the old list, with strings of its own | 116, before the import | It reads the record page by page |
+| The hashes of the peer's own reads were in memory three times | 33, in the import | The base's and the importer's lie in temporary files |
+| The time of writing took a file from 104 bytes to 112 | 8, in the import | A link's target takes 8 bytes and not 16 |
 
-The hashing must stay, as only it saves an edit on such a disk. A mend could load the hashes of just the files in doubt. That was not tried.
+The last fix would have made the note `last-night` of release 0790001 unreadable, as gob goes by types. That note now has types of its own.
+
+**Tests.** `TestTheOutgoingFilesAreJudgedWithoutTheOthers`, `TestReadHashesAreTheSameInAFileAsInMemory`, `TestFieldsHasAllOfAFile`
+and `TestTheLastNightOfRelease0790001IsRecalled`.

@@ -39,7 +39,7 @@ func likenessOf(digest string, j *job.Job, l resolve.Listing) likeness {
 		case mode.IsRegular():
 			r.Modes += sumOf(f.Name, mode)
 		default:
-			r.Links += xxh3.HashStringSeed(f.Link, sumOf(f.Name, 0))
+			r.Links += xxh3.HashStringSeed(f.Link.String(), sumOf(f.Name, 0))
 		}
 	}
 	return r

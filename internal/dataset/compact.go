@@ -23,7 +23,9 @@ import (
 func (f *File) Fields(c *spool.Coder) {
 	mode := int64(f.Mode)
 	prefix, named := strings.CutSuffix(f.Object, f.Name)
-	c.Text(&f.Name, &prefix, &f.Version, &f.Link)
+	link := f.Link.String()
+	c.Text(&f.Name, &prefix, &f.Version, &link)
+	f.Link = LinkTo(link)
 	c.Int(&f.Size)
 	c.Int(&mode)
 	c.Int(&f.ModTime)
@@ -235,8 +237,8 @@ func (l *lender) find(name string) *File {
 	return &l.files[l.next-1]
 }
 
-func (f *File) texts() [5]*string {
-	return [...]*string{&f.Object, &f.Name, &f.Version, &f.Checksum.packed, &f.Link}
+func (f *File) texts() [4]*string {
+	return [...]*string{&f.Object, &f.Name, &f.Version, &f.Checksum.packed}
 }
 
 const arenaBytes = 256 << 10

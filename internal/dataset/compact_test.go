@@ -20,7 +20,7 @@ func manyFiles(tag string) (files []File) {
 		f.Checksum = []Checksum{{}, NewChecksum(CRC32, fmt.Sprintf("%08x", i))}[i%2]
 		files = append(files, f)
 	}
-	return append(files, File{Name: tag + "/link", Mode: fs.ModeSymlink, Link: "00001"}, File{Name: ".mete.seal", Seal: true})
+	return append(files, File{Name: tag + "/link", Mode: fs.ModeSymlink, Link: LinkTo("00001")}, File{Name: ".mete.seal", Seal: true})
 }
 
 func collect(c *Collector, files []File) []File {
@@ -33,7 +33,7 @@ func collect(c *Collector, files []File) []File {
 // A field that Fields left out would be lost from every listing and record.
 func TestFieldsHasAllOfAFile(t *testing.T) {
 	t.Parallel()
-	want := append(manyFiles("a"), File{"name", 1, "object", "version", NewChecksum("new", "no hex").WithParts("5,1").WithPresumed(true), "link", 2, 3, 7, true, true, true, true, true})
+	want := append(manyFiles("a"), File{"name", 1, "object", "version", NewChecksum("new", "no hex").WithParts("5,1").WithPresumed(true), LinkTo("link"), 2, 3, 7, true, true, true, true, true})
 	list := spool.New((*File).Fields)
 	for _, f := range want {
 		list.Add(f)
@@ -42,7 +42,7 @@ func TestFieldsHasAllOfAFile(t *testing.T) {
 	if err := list.Each(func(f File) error { got = append(got, f); return nil }); err != nil || !slices.Equal(got, want) {
 		t.Errorf("the files came back changed: %v", err)
 	}
-	if size := unsafe.Sizeof(File{}); size > 112 {
+	if size := unsafe.Sizeof(File{}); size > 104 {
 		t.Errorf("a File has grown to %d bytes, which every list pays for every file", size)
 	}
 }

@@ -22,7 +22,7 @@ type File struct {
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
 	// Link is a symbolic link's target, which may be absolute or lead out of the tree.
-	Link string `json:",omitempty"`
+	Link Target `json:",omitzero"`
 	// ModTime is when the file, folder or link was last modified, in Unix nanoseconds, or 0 if the source does not say.
 	// Mirrors may disagree about it, so it is no part of a job's ID, a Tag, or any test of whether the bytes are the same.
 	ModTime int64 `json:",omitempty"`
@@ -87,7 +87,7 @@ func (h *LineHash) Timed(f *File) {
 func Tag(files []File) string {
 	h := NewLineHash().Files(files, func(h *LineHash, f *File) {
 		if !f.Seal {
-			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link).End()
+			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link.String()).End()
 			h.Timed(f)
 		}
 	})

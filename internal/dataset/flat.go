@@ -13,7 +13,7 @@ const maxFlat = 1 << 20
 
 // Flat returns a Tree as a server that follows its links would list it. It is nil if there are no links, or no end to them.
 func Flat(tree []File) []File {
-	if !slices.ContainsFunc(tree, func(f File) bool { return f.Link != "" }) {
+	if !slices.ContainsFunc(tree, func(f File) bool { return f.Link.String() != "" }) {
 		return nil
 	}
 	tree = WithoutFolderModes(tree)
@@ -29,7 +29,7 @@ func Flat(tree []File) []File {
 			shown := path.Join(name, rest)
 			if room--; room < 0 {
 				return false
-			} else if f.Link != "" {
+			} else if f.Link.String() != "" {
 				if folders[path.Dir(shown)] = true; !show(Follow(tree, f.Name), shown, append(way, real)) {
 					return false
 				}

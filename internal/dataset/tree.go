@@ -145,8 +145,8 @@ func (f *File) check() error {
 		return fmt.Errorf("%q has the mode %v, but only permissions are copied", f.Name, f.Mode)
 	case f.Size < 0 || f.Size > 0 && kind != 0:
 		return fmt.Errorf("%q cannot have a size of %d", f.Name, f.Size)
-	case kind == fs.ModeSymlink && !ValidLink(f.Link):
-		return fmt.Errorf("the link %q has the unusable target %.300q", f.Name, f.Link)
+	case kind == fs.ModeSymlink && !ValidLink(f.Link.String()):
+		return fmt.Errorf("the link %q has the unusable target %.300q", f.Name, f.Link.String())
 	}
 	return nil
 }
@@ -208,7 +208,7 @@ func EachWithoutFolderModes(tree []File) iter.Seq[File] {
 func ViaLink(tree []File) func(name string) bool {
 	links := map[string]bool{}
 	for i := range tree {
-		if tree[i].Link != "" {
+		if tree[i].Link.String() != "" {
 			links[tree[i].Name] = true
 		}
 	}
@@ -223,15 +223,15 @@ func ViaLink(tree []File) func(name string) bool {
 // Follow returns what a name in a Tree comes to, once the links on its way are followed.
 // If one of them may leave the tree, it returns the name of that link.
 func Follow(tree []File, name string) string {
-	if i, ok := Search(tree, name); len(tree) == 0 || ok && tree[i].Link == "" { // no entry lies behind a link
+	if i, ok := Search(tree, name); len(tree) == 0 || ok && tree[i].Link.String() == "" { // no entry lies behind a link
 		return name
 	}
 	for dir, hops := name, 0; ValidName(dir) && hops < maxLinkHops; {
 		if f, _ := Find(tree, dir); f.Mode&fs.ModeSymlink != 0 {
-			if !SafeLink(dir, f.Link) {
+			if !SafeLink(dir, f.Link.String()) {
 				return dir
 			}
-			name = path.Join(path.Dir(dir), f.Link, name[len(dir):])
+			name = path.Join(path.Dir(dir), f.Link.String(), name[len(dir):])
 			dir, hops = name, hops+1
 		} else {
 			dir = path.Dir(dir)

@@ -26,16 +26,16 @@ func TestAcceptedLinksStayInside(t *testing.T) {
 	for n := range 3000 {
 		var entries []File
 		for range 3 {
-			entries = append(entries, File{Name: draw("a", "b"), Mode: fs.ModeSymlink, Link: draw("a", "b", ".", "..", "..")})
+			entries = append(entries, File{Name: draw("a", "b"), Mode: fs.ModeSymlink, Link: LinkTo(draw("a", "b", ".", "..", ".."))})
 		}
 		tree, err := Tree(entries)
-		if err != nil || slices.ContainsFunc(tree, func(f File) bool { return !SafeLink(f.Name, f.Link) }) {
+		if err != nil || slices.ContainsFunc(tree, func(f File) bool { return !SafeLink(f.Name, f.Link.String()) }) {
 			continue
 		}
 		root := filepath.Join(top, fmt.Sprint(n))
 		for _, f := range tree {
 			os.MkdirAll(filepath.Dir(filepath.Join(root, f.Name)), 0o755)
-			if err := os.Symlink(f.Link, filepath.Join(root, f.Name)); err != nil {
+			if err := os.Symlink(f.Link.String(), filepath.Join(root, f.Name)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -58,7 +58,7 @@ func TestAcceptedLinksStayInside(t *testing.T) {
 func TestTreeKeepsFolderModesAndOutwardLinks(t *testing.T) {
 	t.Parallel()
 	private, empty := File{Name: "a", Mode: fs.ModeDir | 0o700}, File{Name: "e", Mode: fs.ModeDir | 0o750}
-	link := File{Name: "a/b/python", Mode: fs.ModeSymlink, Link: "/usr/bin/python3"}
+	link := File{Name: "a/b/python", Mode: fs.ModeSymlink, Link: LinkTo("/usr/bin/python3")}
 	tree, err := Tree([]File{link, empty, {Name: "a/b", Mode: fs.ModeDir}, private})
 	if err != nil || !slices.Equal(tree, []File{private, link, empty}) {
 		t.Fatalf("got %+v, %v", tree, err)

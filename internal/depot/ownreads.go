@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/digest"
 	"mete/internal/job"
+	"mete/internal/spool"
 	"mete/internal/store"
 )
 
@@ -55,12 +56,40 @@ func (hs ReadHashes) Keep(s *store.Store) {
 	}
 }
 
-// Size is the number of bytes in all the hashes.
-func (hs ReadHashes) Size() (n int) {
-	for _, hashes := range hs {
-		n += len(hashes)
-	}
-	return n
+// A ReadHashList gathers ReadHashes without keeping them in memory. Calls must not overlap.
+type ReadHashList struct{ *spool.List[placedHash] }
+
+type placedHash struct {
+	piece, nth int64
+	hash       string
+}
+
+// NewReadHashList returns an empty one.
+func NewReadHashList() ReadHashList {
+	return ReadHashList{spool.New(func(p *placedHash, c *spool.Coder) {
+		c.Int(&p.piece)
+		c.Int(&p.nth)
+		c.Text(&p.hash)
+	})}
+}
+
+// Put is as for ReadHashes.
+func (l ReadHashList) Put(piece, nth int, h ReadHash) {
+	l.Add(placedHash{int64(piece), int64(nth), string(h[:])})
+}
+
+// Keep is as for ReadHashes. A piece may get several records.
+func (l ReadHashList) Keep(s *store.Store) error {
+	const mostPieces = 1024
+	some := ReadHashes{}
+	defer some.Keep(s)
+	return l.Each(func(p placedHash) error {
+		if some.Put(int(p.piece), int(p.nth), ReadHash([]byte(p.hash))); len(some) == mostPieces {
+			some.Keep(s)
+			clear(some)
+		}
+		return nil
+	})
 }
 
 // HashedReads returns what Keep has recorded. It shares the records' memory, and so must not be changed.

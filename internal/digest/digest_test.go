@@ -25,7 +25,7 @@ func TestWhatTheDigestCovers(t *testing.T) {
 	}
 	plain := ofNames([]dataset.File{{Name: "a"}, {Name: "b"}})
 	if ofNames([]dataset.File{{Name: "b", Mode: 0o755}, {Name: "dir", Mode: fs.ModeDir | 0o700}, {Name: "a"},
-		{Name: "link", Mode: fs.ModeSymlink, Link: "a"}, {Seal: true}}) != plain {
+		{Name: "link", Mode: fs.ModeSymlink, Link: dataset.LinkTo("a")}, {Seal: true}}) != plain {
 		t.Error("the order, a mode, a folder, a link or the seal changes the digest")
 	}
 }

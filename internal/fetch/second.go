@@ -83,7 +83,7 @@ func lacksShape(copied, sealed []dataset.File) bool {
 		if f.Mode.IsDir() {
 			mode = 0o555
 		}
-		otherMode := f.Link == "" && f.Mode.Perm() != 0 && (f.Mode^cmp.Or(had.Mode.Perm(), mode))&0o555 != 0
+		otherMode := f.Link.String() == "" && f.Mode.Perm() != 0 && (f.Mode^cmp.Or(had.Mode.Perm(), mode))&0o555 != 0
 		return !f.Seal && (!dataset.HasName(copied, f.Name) || had.Link != f.Link || otherMode)
 	})
 }

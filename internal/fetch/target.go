@@ -34,10 +34,7 @@ func (t target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error 
 }
 
 func (t target) Begin(peer node.Config, inherited replica.Imported) error {
-	if strays := inherited.Strays; len(strays) > 0 {
-		peer.Log.Warn("the output holds files that are no part of the dataset, and they are left there; if it was restored from a backup, remove them",
-			"files", len(strays), "first", strays[:min(len(strays), 10)])
-	}
+	inherited.WarnOfStrays(peer.Log)
 	if peer.StoredAs != peer.Job {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 func TestAFileIsNamedAsInEarlierReleases(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{"plain/name.txt", `"etag"`, `a\b`, "é\x7f\xff\n"} {
-		f := dataset.File{Name: text, Size: 7, Version: text, Object: text, Link: text, Mode: 0o640, Checksum: dataset.NewChecksum(dataset.MD5, "ab")}
+		f := dataset.File{Name: text, Size: 7, Version: text, Object: text, Link: dataset.LinkTo(text), Mode: 0o640, Checksum: dataset.NewChecksum(dataset.MD5, "ab")}
 		want := fmt.Sprintf("%x 7 %[1]x \"md5\" \"ab\" false\n%[1]q 640 %[1]q\n", text)
 		h := dataset.NewLineHash()
 		if new(Spec).hashFile(h, &f); h.Sum() != sha256.Sum256([]byte(want)) {

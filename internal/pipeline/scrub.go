@@ -103,7 +103,7 @@ func (s *shared) isMisshapen(f dataset.File) bool {
 		return errors.Is(err, fs.ErrNotExist)
 	}
 	target, _ := os.Readlink(filepath.Join(s.cfg.Out, f.Name))
-	return info.Mode().Type() != f.Mode.Type() || f.Mode.IsRegular() && info.Size() > 0 || target != f.Link
+	return info.Mode().Type() != f.Mode.Type() || f.Mode.IsRegular() && info.Size() > 0 || target != f.Link.String()
 }
 
 // Misshapen reports whether the scrub has found damage outside any piece, such as a missing empty file, that is still there.

@@ -54,7 +54,7 @@ func modeOf(t *testing.T, path string) fs.FileMode {
 // treeWith has two nested folders with a mode, of which 0 is none, and a file of a version.
 func treeWith(mode fs.FileMode, version string) []dataset.File {
 	tree, _ := dataset.Tree([]dataset.File{{Name: "a", Mode: fs.ModeDir | mode}, {Name: "a/b", Mode: fs.ModeDir | mode},
-		{Name: "a/b/new", Size: 200, Version: version}, {Name: "a/b/same", Size: 300}, {Name: "a/empty"}, {Name: "a/link", Mode: fs.ModeSymlink, Link: "b"}})
+		{Name: "a/b/new", Size: 200, Version: version}, {Name: "a/b/same", Size: 300}, {Name: "a/empty"}, {Name: "a/link", Mode: fs.ModeSymlink, Link: dataset.LinkTo("b")}})
 	return tree
 }
 
@@ -101,8 +101,8 @@ func TestALinkOutOfTheTreeIsKeptAndNeverFollowed(t *testing.T) {
 	t.Parallel()
 	out, outside := filepath.Join(t.TempDir(), "out"), t.TempDir()
 	check(t, os.WriteFile(outside+"/x", []byte("not mete's"), 0o600))
-	link, file := dataset.File{Name: "lib", Mode: fs.ModeSymlink, Link: outside}, dataset.File{Name: "z", Size: 10}
-	dangling := dataset.File{Name: "gpu", Mode: fs.ModeSymlink, Link: outside + "/only/on/some/nodes"}
+	link, file := dataset.File{Name: "lib", Mode: fs.ModeSymlink, Link: dataset.LinkTo(outside)}, dataset.File{Name: "z", Size: 10}
+	dangling := dataset.File{Name: "gpu", Mode: fs.ModeSymlink, Link: dataset.LinkTo(outside + "/only/on/some/nodes")}
 	syncTree(t, out, dangling, link, file)
 	if target, err := os.Readlink(out + "/lib"); target != outside {
 		t.Errorf("the link leads to %q: %v", target, err)

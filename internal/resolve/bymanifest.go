@@ -112,7 +112,7 @@ func lacksSummed(who string, missing []string) error {
 func unreached(tree []dataset.File, sums map[string]dataset.Checksum) (missing []string) {
 	for name := range sums {
 		f, ok := dataset.Find(tree, dataset.Follow(tree, name))
-		if outward := f.Link != "" && !dataset.SafeLink(f.Name, f.Link); (!ok || !f.Mode.IsRegular()) && !outward && name != seal.TreeName {
+		if outward := f.Link.String() != "" && !dataset.SafeLink(f.Name, f.Link.String()); (!ok || !f.Mode.IsRegular()) && !outward && name != seal.TreeName {
 			missing = append(missing, name)
 		}
 	}

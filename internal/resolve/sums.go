@@ -18,7 +18,7 @@ func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[s
 	followed, linked := splitLinked(sums, dataset.ViaLink(files))
 	for _, name := range slices.Sorted(maps.Keys(linked)) {
 		target := dataset.Follow(files, name)
-		if f, _ := dataset.Find(files, target); f.Link != "" && !dataset.SafeLink(f.Name, f.Link) {
+		if f, _ := dataset.Find(files, target); f.Link.String() != "" && !dataset.SafeLink(f.Name, f.Link.String()) {
 			continue // what that leads to is no part of the copy
 		}
 		both, agree := followed[target].And(linked[name])

@@ -144,7 +144,7 @@ func beside(files []dataset.File, seal dataset.File) bool {
 func Versions(files []dataset.File) dataset.Hash {
 	h := dataset.NewLineHash()
 	for f := range dataset.EachWithoutFolderModes(files) {
-		h.Hex(f.Name).Number(f.Size).Hex(f.Version).Mode(f.Mode).Hex(f.Link).End()
+		h.Hex(f.Name).Number(f.Size).Hex(f.Version).Mode(f.Mode).Hex(f.Link.String()).End()
 	}
 	return h.Sum()
 }

@@ -60,7 +60,7 @@ func TestASealHoldsTheWholeListing(t *testing.T) {
 	var got []string
 	for e, err := range decodeListing(bytes.NewReader(listing)) {
 		must(t, err)
-		got = append(got, fmt.Sprintf("%s %v %d %s", e.Name, e.Mode, e.Size, e.Link))
+		got = append(got, fmt.Sprintf("%s %v %d %s", e.Name, e.Mode, e.Size, e.Link.String()))
 		if e.Modified == 0 || e.Name == "private/.key" && e.Modified != written.UnixNano() {
 			t.Errorf("%s has the mtime %d", e.Name, e.Modified)
 		}
@@ -102,7 +102,7 @@ func TestASealOfAnEarlierReleaseFitsAndIsReused(t *testing.T) {
 	must(t, err)
 	private := dataset.File{Name: "b", Mode: fs.ModeDir | 0o700} // which vaults did not list then
 	fit, _, err := read(t, old, 50, slices.Insert(slices.Clone(tree), 1, private))
-	if must(t, err); len(fit.Files) != 5 || fit.Files[0].Mode != 0o755 || fit.Files[1] != private || fit.Files[4].Link != "a" {
+	if must(t, err); len(fit.Files) != 5 || fit.Files[0].Mode != 0o755 || fit.Files[1] != private || fit.Files[4].Link.String() != "a" {
 		t.Errorf("the files are %+v", fit.Files)
 	}
 	s := Subject{Listed: tree, ChunkSize: 50, PieceChunks: 2, Notes: Notes{Links: map[string]string{"l": "a"}, Modes: []fs.FileMode{0o755, 0o644, 0o600, 0}}}
@@ -155,7 +155,7 @@ func BenchmarkAMillionEntries(b *testing.B) {
 
 // FuzzListing compresses each input and gives it its hash, to get past those checks.
 func FuzzListing(f *testing.F) {
-	for _, files := range [][]dataset.File{tree, {{Size: 5, Object: "/one"}}, {{Name: "d", Mode: fs.ModeDir | 0o700}, {Name: "d/l", Mode: fs.ModeSymlink, Link: "/etc"}, {Name: "e", Size: 1, Object: "/e?1", Dated: true}}} {
+	for _, files := range [][]dataset.File{tree, {{Size: 5, Object: "/one"}}, {{Name: "d", Mode: fs.ModeDir | 0o700}, {Name: "d/l", Mode: fs.ModeSymlink, Link: dataset.LinkTo("/etc")}, {Name: "e", Size: 1, Object: "/e?1", Dated: true}}} {
 		_, listing := listingOf(f, write(f, Subject{Listed: files, ChunkSize: 50, PieceChunks: 100}))
 		plain, _ := io.ReadAll(flate.NewReader(bytes.NewReader(listing)))
 		f.Add(plain)

@@ -100,7 +100,7 @@ func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
 		}
 	}
 	for name, target := range n.Links {
-		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
+		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: dataset.LinkTo(target)})
 	}
 	for _, name := range n.Folders {
 		files = append(files, dataset.File{Name: name, Mode: fs.ModeDir})
@@ -158,7 +158,7 @@ func reaches(tree []dataset.File, f dataset.File) bool {
 	case f.Mode&fs.ModeSymlink != 0:
 		own, ok := dataset.Find(tree, f.Name)
 		return !ok || own.Link == f.Link
-	case found.Link != "" && !dataset.SafeLink(name, found.Link): // what lies outside the tree is no part of the release
+	case found.Link.String() != "" && !dataset.SafeLink(name, found.Link.String()): // what lies outside the tree is no part of the release
 		return true
 	case f.Mode.IsDir():
 		return has(tree, name) && (!isEntry || found.Mode.IsDir())

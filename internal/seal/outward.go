@@ -16,7 +16,7 @@ func (f *Folder) Followed(served []dataset.File, ask Asker) ([]string, error) {
 	}
 	unknown := slices.DeleteFunc(slices.Clone(f.Outward), func(name string) bool {
 		listed, _ := dataset.Find(served, name)
-		return listed.Link != ""
+		return listed.Link.String() != ""
 	})
 	files, _ := (&Folder{root: f.root, Unread: map[string]error{}}).behind(unknown) // which leaves f alone
 	served, err := ask(served, slices.Concat(slices.Collect(maps.Values(files))...))
@@ -31,7 +31,7 @@ func (f *Folder) leadingOut(files []dataset.File) []string {
 	links, found := treeOfLinks(f.links), map[string]bool{}
 	for _, file := range files {
 		link, ok := dataset.Find(links, dataset.Follow(links, file.Name))
-		if ok && file.Mode.IsRegular() && !dataset.SafeLink(link.Name, link.Link) {
+		if ok && file.Mode.IsRegular() && !dataset.SafeLink(link.Name, link.Link.String()) {
 			found[link.Name] = true
 		}
 	}
@@ -41,7 +41,7 @@ func (f *Folder) leadingOut(files []dataset.File) []string {
 // treeOfLinks returns a tree that has only these links, which are targets by name.
 func treeOfLinks(targets map[string]string) (links []dataset.File) {
 	for _, name := range slices.Sorted(maps.Keys(targets)) {
-		links = append(links, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: targets[name]})
+		links = append(links, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: dataset.LinkTo(targets[name])})
 	}
 	return links
 }

@@ -54,7 +54,7 @@ func jsonWeight(zipped []byte) (weight int64) {
 func listingWeight(listing []byte) (weight int64) {
 	last := ""
 	for e := range decodeListing(bytes.NewReader(listing)) {
-		weight += int64(entryWeight + len(e.Name) + len(e.Object) + len(e.Link) + len(e.Version))
+		weight += int64(entryWeight + len(e.Name) + len(e.Object) + len(e.Link.String()) + len(e.Version))
 		weight += int64(entryWeight * strings.Count(e.Name[sharedLength(last, e.Name):], "/"))
 		last = e.Name
 	}

@@ -152,7 +152,7 @@ func (s *Selection) warnings(part []dataset.File) (warnings []string) {
 		}
 	}
 	for _, f := range part {
-		if f.Link != "" && !holds(part, dataset.Follow(part, f.Name)) {
+		if f.Link.String() != "" && !holds(part, dataset.Follow(part, f.Name)) {
 			return append(warnings, fmt.Sprintf("some links, such as %q, lead to nothing that is selected, and so are broken in the copy", f.Name))
 		}
 	}

@@ -77,7 +77,7 @@ func TestParseNames(t *testing.T) {
 
 func TestApply(t *testing.T) {
 	t.Parallel()
-	tree := []dataset.File{{Name: "empty", Mode: fs.ModeDir}, {Name: "last", Mode: fs.ModeSymlink, Link: "logs"},
+	tree := []dataset.File{{Name: "empty", Mode: fs.ModeDir}, {Name: "last", Mode: fs.ModeSymlink, Link: dataset.LinkTo("logs")},
 		{Name: "logs", Mode: fs.ModeDir | 0o755}, {Name: "logs/1.log"}, {Name: "private", Mode: fs.ModeDir | 0o700}, {Name: "private.log"}, {Name: "private/a"}}
 	s, _ := New(nil, []string{"*.log"}, nil)
 	part, warnings, err := s.Apply(tree)

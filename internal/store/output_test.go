@@ -225,7 +225,7 @@ func TestAnUnreadableSectorIsFetchedAgain(t *testing.T) {
 func withLinks(version string) *job {
 	return newJob(version,
 		dataset.File{Name: "bin/tool", Size: 100, Mode: 0o755 | fs.ModeSetuid, Version: version},
-		dataset.File{Name: "latest", Mode: fs.ModeSymlink, Link: "bin"},
+		dataset.File{Name: "latest", Mode: fs.ModeSymlink, Link: dataset.LinkTo("bin")},
 		dataset.File{Name: "secret", Size: 10, Mode: 0o400},
 		dataset.File{Name: "var/spool", Mode: fs.ModeDir | 0o700})
 }
@@ -259,7 +259,7 @@ func TestFoldersLinksAndModesAreMadeAndMended(t *testing.T) {
 		equal(t, "the user's link", theirs.Link, "elsewhere")
 	})
 	at, _ := inMemory(t)
-	_, _, err := at.tryOpen(newJob("1", dataset.File{Name: "a", Mode: fs.ModeSymlink, Link: "/etc"}, dataset.File{Name: "a/passwd", Size: 1}))
+	_, _, err := at.tryOpen(newJob("1", dataset.File{Name: "a", Mode: fs.ModeSymlink, Link: dataset.LinkTo("/etc")}, dataset.File{Name: "a/passwd", Size: 1}))
 	refused(t, err, "the listing")
 }
 

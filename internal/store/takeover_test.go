@@ -91,7 +91,7 @@ func TestACopyThatIsInUseIsNotTakenForAnother(t *testing.T) {
 		"other bytes":    func(f []dataset.File) []dataset.File { f[2].Version = "2"; return f },
 		"another size":   func(f []dataset.File) []dataset.File { f[2].Size--; return f },
 		"another mode":   func(f []dataset.File) []dataset.File { f[2].Mode = 0o500; return f },
-		"another target": func(f []dataset.File) []dataset.File { f[1].Link = "var"; return f },
+		"another target": func(f []dataset.File) []dataset.File { f[1].Link = dataset.LinkTo("var"); return f },
 		"another name":   func(f []dataset.File) []dataset.File { f[3].Name = "var/tmp"; return f },
 		"another type":   func(f []dataset.File) []dataset.File { f[3].Mode = 0; return f },
 		"one less":       func(f []dataset.File) []dataset.File { return f[:3] },

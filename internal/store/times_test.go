@@ -22,7 +22,7 @@ func datedTree(version string, firstTime int64) *job {
 		{Name: "b", Mode: fs.ModeDir | 0o755},
 		{Name: "b/big", Size: 200, Version: version},
 		{Name: "b/empty"},
-		{Name: "b/link", Mode: fs.ModeSymlink, Link: "big"},
+		{Name: "b/link", Mode: fs.ModeSymlink, Link: dataset.LinkTo("big")},
 		{Name: "b/void", Mode: fs.ModeDir},
 	}
 	for i := range 9 {

@@ -93,8 +93,8 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, f := range files {
-		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime, Dated: f.Dated}
-		if f.Link != "" {
+		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link.String(), ModTime: f.ModTime, Dated: f.Dated}
+		if f.Link.String() != "" {
 			d, ok := v.config.Data.(interface{ Resolves(name string) bool })
 			e.Type, e.Live = "link", ok && d.Resolves(f.Name)
 		} else if f.Mode.IsDir() {

@@ -93,7 +93,7 @@ func UnsafeName(name string) error {
 // Add takes one entry. It skips the seal, and only counts an entry whose mode is fs.ModeIrregular.
 func (l *TreeBuilder) Add(f dataset.File) error {
 	switch {
-	case l.tally.Count(len(f.Name)+len(f.Version)+len(f.Link)) != nil:
+	case l.tally.Count(len(f.Name)+len(f.Version)+len(f.Link.String())) != nil:
 		return ErrTooLarge
 	case f.Name == seal.TreeName:
 		return nil

@@ -91,7 +91,7 @@ func TestLinksStayLinksAndNothingIsOpenedUp(t *testing.T) {
 		t.Fatalf("listed %+v", l)
 	}
 	for _, f := range l.Files {
-		if f.Link != links[f.Name] || f.Mode != fs.ModeSymlink && f.Mode != 0o400 {
+		if f.Link.String() != links[f.Name] || f.Mode != fs.ModeSymlink && f.Mode != 0o400 {
 			t.Errorf("listed %+v", f)
 		}
 	}

@@ -36,7 +36,7 @@ func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
 		Must(t, err)
 		var got []string
 		for _, f := range dataset.WithoutFolderModes(l.Files) {
-			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
+			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link.String()))
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("/%s is listed as %q, want %q", folder, got, want)
@@ -67,7 +67,7 @@ func TestALinkBelowALinkedFolderOfOurVaultStaysALink(t *testing.T) {
 		var got []string
 		l, err := s.List(t.Context())
 		for _, f := range dataset.WithoutFolderModes(l.Files) {
-			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
+			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link.String()))
 		}
 		if want := []string{"d/up 0 ../f", "f 1 ", "link 0 f", "old/f 3 ", "old/link 3 "}; err != nil || !slices.Equal(got, want) {
 			t.Errorf("/%s is listed as %q, want %q (%v)", folder, got, want, err)
