@@ -20,9 +20,7 @@ We mended the last, and built a way back for the second: a greeting said if its 
 as the others had convicted them, and so did not greet them. The first has no mend. A vault that has changed under its ETag and one that has not give the same answer to all that is not billed,
 and every chunk of the file is saved. So a peer either reads saved chunks again where nothing has changed, or misses the change.
 
-Now that misled peers can finish, we considered dropping a blamed file's pieces and votes at the next try. That is the first of those four bugs again, and an agent would pay at every try, so it was not built.
-It is done [where the peers' reads disagree](bug-first-hash-blames-fleet.md), which a wrong hash alone never causes.
+**Fix.** Now that misled peers can finish, a blamed file's pieces and votes are [dropped at the next try](bug-purged-cache-still-fails-fleet.md). The job keeps its name, so no peer follows another's word, and the count of reads goes on.
+That avoids three of the four bugs. The first is now a bounded cost: a wrong hash has its file read again, at most seven times. That entry has what is left.
 
-**Left.** It is open. Only the operator knows that the data has come. Publish the data before the list, or give a new seed, which agents take from `--seed-file`.
-
-**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` is expected to fail. It also shows that a new seed helps.
+**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`.

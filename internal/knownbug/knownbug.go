@@ -29,7 +29,6 @@ var notBugs = map[string]kind{
 	"kept-etag-hides-change":            assumption("A1"),
 	"unsummed-flip-spreads":             assumption("A1"),
 	"rot-and-change-pay-twice":          assumption("A1"),
-	"early-checksums-stick":             assumption("A1"),
 	"first-hash-blames-fleet":           assumption("A1"),
 	"fallback-page-replaces-file":       assumption("A1"),
 	"reverse-cache-mixes-tree":          assumption("A1"),
