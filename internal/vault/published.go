@@ -22,7 +22,7 @@ type published struct {
 	hashing singleflight.Group
 	digests sync.Map // of digest, by name
 
-	sealing sync.Mutex
+	sealing chan struct{}  // a lock; its holder may sleep, and fake time stands still for whoever awaits a mutex
 	sealed  []dataset.File // what seal was made from
 	seal    atomic.Pointer[Object]
 }
@@ -101,8 +101,8 @@ func (v *Vault) currentSeal() (*Object, error) {
 		return nil, errUnsureVersion
 	}
 	p := &v.published
-	p.sealing.Lock()
-	defer p.sealing.Unlock()
+	p.sealing <- struct{}{}
+	defer func() { <-p.sealing }()
 	if p.seal.Load() == nil || !slices.EqualFunc(files, p.sealed, dataset.File.EqualButTime) {
 		var b bytes.Buffer
 		if err := WriteSeal(&b, v.config.Data, files, v.config.ChunkSize, v.config.SealPieceChunks); err != nil {
