@@ -10,6 +10,9 @@ One that was cut off for a minute moved after any edit, since it [could not reac
 **Fix.** An unfinished node asks for nothing that a retired key has signed. A follower no longer moves because of a refusal.
 Nor does it for being alone, unless it has met another job, or no more than f of its members remain. Otherwise one of those will show it the new job.
 
+That was too little, as a model tester showed (follower-never-calls-new-member): the old members may have left while a new one lingers.
+So a follower that is alone also calls the members that only the new roster has, and moves if one answers.
+
 **Left.** With no hash, the signatures that remain may be too few. The follower then waits for members, [as a new one does](bug-new-roster-strands-last-followers.md).
 
-**Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` in internal/fleettest, which failed before.
+**Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` and `TestAFollowerThatWasAwayFindsAMemberThatOnlyTheNewRosterHas` in internal/fleettest, which failed before.

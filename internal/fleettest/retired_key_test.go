@@ -89,3 +89,20 @@ func TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged(t *testing.T) {
 		})
 	}
 }
+
+// Members call no followers, and this one's job does not have the member that lingers.
+func TestAFollowerThatWasAwayFindsAMemberThatOnlyTheNewRosterHas(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data := Chunks(100, "a")
+		f.Vault.Put("a", data)
+		flags := []string{"--faults", "byzantine", "--checksums", f.WriteFile("sums", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(data)))}
+		away := f.Followers(1)[0]
+		away.Get(flags...).Await(`"event":"start"`)
+		f.Net.Pause(away.Name)
+		addMember(f).Get(slices.Concat(flags, stay)...)
+		f.Peers.Get(flags...)
+		f.Peers.AwaitExit(0)
+		f.Net.Heal()
+		away.AwaitDone()
+	})
+}

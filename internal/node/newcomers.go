@@ -1,0 +1,19 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"mete/internal/fleet"
+)
+
+// ReachesNewcomer calls one of the members that only the next roster has, and reports whether it is running.
+func (n *Node) ReachesNewcomer(ctx context.Context, next *fleet.Roster) bool {
+	for _, peer := range rand.Perm(len(next.Peers)) {
+		if _, known := n.cfg.Roster.Find(next.Peers[peer].Key); !known {
+			id, err := n.cfg.Access.Identity(next, n.cfg.Key)
+			return err == nil && n.mesh.Answers(ctx, id, peer)
+		}
+	}
+	return false
+}
