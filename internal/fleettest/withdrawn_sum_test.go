@@ -1,9 +1,11 @@
 package fleettest
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"mete/internal/knownbug"
 )
@@ -29,5 +31,23 @@ func TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule(t *testing.T
 			broken = fmt.Errorf("it kept nothing, and paid for %d chunks of %d", f.Vault.TakeBill().Total, chunks)
 		}
 		knownbug.Expect(f.T, "unjudged-saved-is-rebought", broken)
+	})
+}
+
+// The vault is slow, so the first run keeps the beginning of each piece as well as the whole.
+func TestTheKeptBeginningOfAPieceIsNoSecondReadOfIt(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		var flipper Flipper
+		data := Chunks(400, "a")
+		flipper.Set(func(_ string, from, _ int) (int, bool) { return from, true })
+		f.Vault.Config.Rate = 8
+		f.Vault.Put("", data)
+		f.Vault.Intercept(flipper.Serve)
+		run := f.Peers[0].Get("--read-twice", "always", fmt.Sprintf("--sha256=%x", sha256.Sum256(data)))
+		time.Sleep(20 * time.Second)
+		run.Stop()
+		flipper.Set(nil)
+		f.Peers.Get("--read-twice", "always")
+		f.Peers.AwaitDone()
 	})
 }

@@ -149,7 +149,7 @@ func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
 			return errors.New(v.job.SealMisfit(r.Piece))
 		}
 	}
-	if v.cfg.ReadTwice && !v.inQuarantine(r.Piece, read.Root) {
+	if v.cfg.ReadTwice && (r.Resumed() || !v.inQuarantine(r.Piece, read.Root)) {
 		if read.Data, err = v.readUnguardedAgain(r); err != nil {
 			return err
 		}

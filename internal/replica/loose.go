@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 )
@@ -11,6 +12,10 @@ import (
 // takeLoose takes the spot checks and the beginnings of pieces that other, unfinished jobs have paid for.
 func (h *importer) takeLoose(bases []*Replica, p depot.Policy) error {
 	layout, taken := h.job.Layout, map[int64]bool{}
+	private := map[int]dataset.Hash{} // whose beginnings are of the read that is in quarantine
+	for _, file := range h.quarantined(bases, p) {
+		maps.Copy(private, file.Roots)
+	}
 	for base := range h.opener.each(bases) {
 		if base.Finished() || base.Job.ID == h.job.ID || base.Job.ChunkSize != h.job.ChunkSize {
 			continue
@@ -31,7 +36,7 @@ func (h *importer) takeLoose(bases []*Replica, p depot.Policy) error {
 			first, _ := layout.FilePieces(file)
 			chunk := layout.Extent(file, first).FirstChunk + at.Offset/int64(h.job.ChunkSize)
 			piece, _ := layout.Locate(chunk)
-			if !taken[chunk] && !h.has(file, piece) && h.wantsLoose(chunk) && layout.Chunk(chunk).Size == len(loose[old].Data) {
+			if _, isPrivate := private[piece]; !isPrivate && !taken[chunk] && !h.has(file, piece) && h.wantsLoose(chunk) && layout.Chunk(chunk).Size == len(loose[old].Data) {
 				depot.KeepLoose(h.store, chunk, loose[old])
 				taken[chunk] = true
 			}
