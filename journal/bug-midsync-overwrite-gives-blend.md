@@ -7,8 +7,9 @@
 **Cause.** Reads were held to the ETag alone, though each answer had the new time.
 
 **Fix.** A read with another time stops the sync. In a tree one listing of that key must confirm it, since a store may list
-another time than it serves. So a repeated upload in mid-sync stops a `get` too. An overwrite that begins after the last
-answer has begun is still not seen.
+another time than it serves. So a repeated upload in mid-sync stops a `get` too. An overwrite can also begin
+after the last answer has. So where no sum checks an object, a `HEAD` now confirms each read, as for a placeholder ETag
+(`TestAnOverwriteDuringTheLastAnswerIsNotBlended`). That doubles such an object's requests, and a killed peer pays again for a read that awaited it.
 
 A model tester got past that with a listing that lagged (lagging-listing-excuses-overwrite). A peer that is served two
 times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). A peer whose first

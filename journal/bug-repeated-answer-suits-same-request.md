@@ -12,3 +12,4 @@ request, as when an idle agent polls only its marker. Reads are exempt, since ea
 later, after other answers, is still taken for the same request's.
 
 **Test.** `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` in internal/source/rest.
+`TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` is expected to fail.

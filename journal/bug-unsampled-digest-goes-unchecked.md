@@ -12,3 +12,4 @@ in several pieces is still not checked, since a hash that only its readers know 
 has the largest files.
 
 **Test.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web.
+`TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces` is expected to fail.

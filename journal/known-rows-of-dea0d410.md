@@ -16,7 +16,7 @@ An open row names its marked test, which is expected to fail.
 | MD5 settles against liars | Left, and stated under assumption A1 |
 | checksum-through-link-is-ignored | Mended: `TestAChecksumCountsThroughALinkThatIsNotSelected` |
 | An unsampled file's `Repr-Digest` is not seen | Mended: `TestADigestThatOnlyAReadShowsIsChecked` |
-| One peer with `--skip-weak-checksums` goes unchecked | Open, with no test |
+| One peer with `--skip-weak-checksums` goes unchecked | Left, as that is what the flag asks for. Peers without it still check their copies |
 | status-wait-passes-paused-node | Mended: `TestWaitSucceedsOnlyOnceEveryAgentShowsTheLatestRelease` |
 | `--wait` passes beside a lingering `get`, or with no `current` | Mended: `TestStatusWaitsForGetsThatLinger`, `TestWaitSeesAtOnceThatCurrentLeadsElsewhere` |
 | killed-peer-understates-its-reads | Mended: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |

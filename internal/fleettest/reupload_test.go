@@ -3,7 +3,10 @@ package fleettest
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -77,4 +80,34 @@ func TestLateChecksumsKeepWhatWasSavedOfARewrittenObject(t *testing.T) {
 			p.AwaitDone()
 		})
 	})
+}
+
+func TestAnOverwriteDuringTheLastAnswerIsNotBlended(t *testing.T) {
+	t.Parallel()
+	for _, url := range []string{"s3://vault/", "s3://vault/a", "http://" + VaultHost + "/vault/a"} {
+		t.Run(url, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s, flags := newSite(f, asS3), []string{"--skip-weak-checksums", "--read-twice", "never"}
+				sound := new(atomic.Bool)
+				s.uploaded = Chunks(1, "monday")
+				s.put("a", s.uploaded)
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if w.Header().Set("X-Amz-Request-Id", "1"); r.Header.Get("Range") == "" || sound.Load() {
+						return false
+					}
+					friday := Chunks(1, "friday")
+					s.put("a", friday)
+					s.serveFile(w, r, slices.Concat(s.uploaded[:10], friday[10:]), time.Unix(900_000_010, 0))
+					return true
+				})
+				if url[0] == 's' {
+					flags = append(flags, "--credentials", s.awsKeys())
+				}
+				f.Peers[0].Start("get", url, flags...)
+				f.Peers[0].AwaitFailure("written again")
+				sound.Store(true)
+				f.Peers[0].Start("get", url, flags...).AwaitExit(0)
+			})
+		})
+	}
 }

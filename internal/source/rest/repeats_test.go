@@ -17,6 +17,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/faketime"
+	"mete/internal/knownbug"
 	"mete/internal/source/backend"
 )
 
@@ -221,5 +222,23 @@ func TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain(t *testing.T) {
 		if s.connections != 2 {
 			t.Error("the second request took the first one's answer")
 		}
+	})
+}
+
+func TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		s := &stutterer{again: 2}
+		transport := s.transport(t)
+		for _, request := range []string{"HEAD a", "GET f bytes=0-99", "HEAD a"} {
+			if _, err := ask(t.Context(), transport, request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var broken error
+		if s.connections == 1 {
+			broken = fmt.Errorf("the third request took the first one's answer")
+		}
+		knownbug.Expect(t, "repeated-answer-suits-same-request", broken)
 	})
 }

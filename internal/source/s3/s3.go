@@ -253,7 +253,11 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		resp.Body.Close()
 		return nil, s.naming(key, err)
 	}
-	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}, nil
+	answer := &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}
+	if rest.OnlyTimeGuards(f) {
+		answer.Immutable, answer.Confirm = false, func(ctx context.Context) error { return s.confirmNotRewritten(ctx, f) }
+	}
+	return answer, nil
 }
 
 func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.ChecksumMode) (*s3.HeadObjectOutput, error) {

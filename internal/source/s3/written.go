@@ -100,3 +100,12 @@ func (s *Bucket) checkListedTime(ctx context.Context, f dataset.File, moved erro
 	}
 	return nil
 }
+
+// confirmNotRewritten follows a read, since a gateway's file may be overwritten while it is being sent.
+func (s *Bucket) confirmNotRewritten(ctx context.Context, f dataset.File) error {
+	object, err := s.headObject(ctx, f, "")
+	if err != nil {
+		return backend.Vanished(err)
+	}
+	return s.naming(s.keyOf(f), s.checkNotRewritten(ctx, f, aws.ToTime(object.LastModified), true))
+}

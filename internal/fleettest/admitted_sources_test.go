@@ -1,0 +1,52 @@
+package fleettest
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"mete/internal/knownbug"
+)
+
+func TestOneOddAnswerEndsNoGet(t *testing.T) {
+	t.Parallel()
+	for _, message := range []string{"denied access", "ignores range requests"} {
+		t.Run(message, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s, reads := newSite(f, asNginx), new(atomic.Int64)
+				s.put("a", Chunks(300, "a"))
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if r.Header.Get("Range") == "" || reads.Add(1) != 2 {
+						return false
+					}
+					if r.Header.Del("Range"); message == "denied access" {
+						w.WriteHeader(http.StatusForbidden)
+					}
+					return message == "denied access"
+				})
+				knownbug.Expect(f.T, "odd-answer-ends-get", refusalOf(s.start(f.Peers[0], "get", "--trust-mtime"), message))
+			})
+		})
+	}
+}
+
+func TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, data, seal := f.Peers[0], filepath.Join(f.Dir, DataName), filepath.Join(f.Dir, "seal")
+		f.Vault.Put("private/a", Chunks(2, "a"))
+		f.Must(os.Chmod(filepath.Join(data, "private"), 0o755))
+		f.Mete("seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		f.Must(os.Chmod(filepath.Join(data, "private"), 0o700))
+		p.Get("--seal", seal).AwaitExit(0)
+		info, err := os.Stat(filepath.Join(p.Out, "private"))
+		var broken error
+		if f.Must(err); info.Mode().Perm() != 0o700 {
+			broken = errors.New("the folder has the seal's mode")
+		}
+		knownbug.Expect(f.T, "seal-reopens-closed-folder", broken)
+	})
+}
