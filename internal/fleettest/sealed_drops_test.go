@@ -120,3 +120,25 @@ func TestASealOfTheVaultReusesNoHashOfThePublishersCopy(t *testing.T) {
 		f.Peers[0].Get("--seal", out).AwaitExit(0)
 	})
 }
+
+func TestAnotherURLOfTheVaultEmptiesNoFolderWhoseDiskIsAway(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		mountDisk(f)
+		p.Get().AwaitExit(0)
+		whole := f.Vault.Sum()
+		unmountDisk(f)
+		p.Start("get", filepath.Join(f.Dir, DataName)+"/", "--trust-mtime")
+		refuses(p, "no longer mounted", whole)
+	})
+}
+
+func TestAListThatNamesTheReleaseNeedNotNameItsMarker(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		data := Chunks(1, "a")
+		f.Vault.Put("a", data)
+		f.Vault.Put("READY", []byte("1"))
+		f.Peers[0].Get("--marker", "READY").AwaitExit(0)
+		f.Peers[0].Get("--marker", "READY", "--files-from-checksums", "--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(data)))).AwaitExit(0)
+	})
+}
