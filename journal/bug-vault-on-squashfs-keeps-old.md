@@ -16,6 +16,14 @@ and by the code every vault on macOS would have been refused. So the vault trust
 unless the file system may make that up: EROFS, UDF, FAT, and FUSE but for [a few kinds](bug-upgrade-splits-fuse-fleet.md).
 A write through a mapping on tmpfs is the open bug vault-trusts-fine-times, which `TestAVaultInMemoryServesItsHashes` shows.
 
+On tmpfs a page that is read and then written through a mapping moves no time, even once it is unmapped. So only the bytes show it.
+
+| Option for tmpfs | Outcome |
+|---|---|
+| Mark its files as dated | Tried first. Every reader then needs a manifest or a flag, and `--digest` and `--seal` are refused |
+| Put a hash of the bytes in the ETag | Built, and it mended the test. But each request hashed its file: a `get` of 1 GB took 1.9 s before, and was not done after 40 s. A seal that was made by the path no longer fitted. One run each |
+| Keep the ETag until the bytes are seen to differ, and hash only after inotify or a lease shows a writer | Not built. It needs a watch for each file, and a restarted vault would still give the old ETag to the new bytes |
+
 **Cost.** A vault on sshfs needs a manifest or `--trust-mtime` too. Both the vault and the reader must be upgraded.
 
 **Test.** `TestAVaultVouchesForNoVersionThatHasNoChangeTime` in internal/source/folder.
