@@ -37,6 +37,6 @@ Both now go by the ETags unless a time has moved: `TestOnlyATimeOfWritingThatIsK
 
 The tester found two more costs, which dea0d410 does not have:
 
-- **midsync-reupload-strands-member,** which is open. The same bytes, uploaded in mid-sync, now act as any new release does. A member that
-  starts after them has another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
+- **midsync-reupload-strands-member,** which is [mended](bug-midsync-reupload-strands-member.md). The same bytes, uploaded in mid-sync, acted as any new release does. A member that
+  started after them had another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
 - [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md), which is mended.

@@ -267,19 +267,27 @@ func TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain(t *testing.T) {
 }
 
 func TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest(t *testing.T) {
-	Run(t, 3, func(f *Fleet) {
-		s, late := newGateway(f), f.Peers[2]
-		for _, p := range f.Peers[:2] {
-			s.start(p, "get", "--beta", "0.34", "--patience", "1s")
-		}
-		f.Peers[:2].AwaitDone()
-		s.put("a", s.uploaded)
-		var stranded error
-		if s.start(late, "get", "--beta", "0.34").Await(DoneEvent + `|"mismatch"`); late.Count(`"mismatch"`) > 0 {
-			stranded = errors.New("the late member has another job than those that stay for it")
-		}
-		knownbug.Expect(f.T, "midsync-reupload-strands-member", stranded)
-	})
+	t.Parallel()
+	for status, day := range []string{"monday", "friday"} { // other bytes leave the first copies out of date
+		t.Run(day, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				s, late, flags := newGateway(f), f.Peers[2], []string{"--beta", "0.34", "--patience", "1s", "--skip-weak-checksums"}
+				for _, p := range f.Peers[:2] {
+					s.start(p, "get", flags...)
+				}
+				f.Peers[:2].AwaitDone()
+				monday := f.Vault.Sum()
+				s.put("a", Chunks(rewrittenChunks, day))
+				s.start(late, "get", flags...)
+				late.AwaitDone()
+				late.AwaitExit(0)
+				f.Peers[:2].AwaitExit(status)
+				if sum, err := TreeSum(f.Peers[0].Out); sum != monday {
+					f.Errorf("a copy has changed after done (%v)", err)
+				}
+			})
+		})
+	}
 }
 
 func TestLeavingOutASealOfABucketCostsNoReads(t *testing.T) {

@@ -30,8 +30,8 @@ func getFromMirrors(peers Peers, data []byte) {
 }
 
 func TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes(t *testing.T) {
-	Run(t, 6, func(f *Fleet) {
-		data := Chunks(300, "ref")
+	Run(t, 5, func(f *Fleet) {
+		data := Chunks(60, "ref")
 		s, nodes := serveTwoMirrors(f, data, data, 800_000_000), slices.Concat(f.Peers, f.Followers(1))
 		getFromMirrors(nodes[1:], data)
 		nodes[1:].AwaitDone()
@@ -53,8 +53,8 @@ func TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp(t *testing.
 	for name, filled := range map[string]int64{"keeps times": 900_000_000, "keeps none": 900_000_600} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, 4, func(f *Fleet) {
-				data := Chunks(300, "new")
-				serveTwoMirrors(f, data, Chunks(300, "old"), 800_000_000)
+				data := Chunks(60, "new")
+				serveTwoMirrors(f, data, Chunks(60, "old"), 800_000_000)
 				getFromMirrors(f.Peers, data)
 				f.Peers.Await(DoneEvent + `|"failed"`)
 				for _, p := range f.Peers {

@@ -14,3 +14,6 @@ func (n *Node) ShouldUnite() bool {
 	}
 	return false
 }
+
+// MetMemberWithOtherVersions reports whether some member's job has differed from this one only in its files' versions.
+func (n *Node) MetMemberWithOtherVersions() bool { return n.memberApart.Load() }

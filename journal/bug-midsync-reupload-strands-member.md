@@ -1,0 +1,14 @@
+# A repeated upload in mid-sync stranded a member
+
+**Found by** a model tester, on sources. Release dea0d410 does not have it.
+
+**How it showed.** On an S3 store outside AWS, a small file was uploaded again with the same bytes, and one member restarted. It
+waited for the other three, which finished and stayed for it, without end.
+
+**Cause.** The [time of writing](time-of-writing.md) is in the job's name, and nothing moved the others to the new job.
+
+**Fix.** A `get` that meets a member whose job differs only in its files' versions lists the vault again. If only times of writing have
+moved, it joins the new job as it would for a late seal, and the fleet reads those objects again. One that is done does so with a second
+copy, and exits with 1 if the bytes turn out to differ. Peers on mirrored buckets pay for a few more listings, at doubling gaps.
+
+**Test.** `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` in internal/fleettest.
