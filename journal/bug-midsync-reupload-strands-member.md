@@ -11,4 +11,6 @@ waited for the other three, which finished and stayed for it, without end.
 moved, it joins the new job as it would for a late seal, and the fleet reads those objects again. One that is done does so with a second
 copy, and exits with 1 if the bytes turn out to differ. Peers on mirrored buckets pay for a few more listings, at doubling gaps.
 
+**Still open** for a follower, whose word makes no member read anything again: `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`.
+
 **Test.** `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` in internal/fleettest.

@@ -26,7 +26,7 @@ import (
 // that start under a late seal need those that are done. These join the sealed job with a second copy, which lies in
 // the state folder, and goes when the run ends. It borrows the output's files, so it holds only records, and files that differ.
 
-var errOutdated = errors.New("a seal that came after done describes other content than this copy has; run again to sync that")
+var errOutdated = errors.New("a seal that came after done describes other content than this copy has, or an object was overwritten; run again to sync that")
 
 var errShapeless = errors.New("a seal that came after done describes links, folders or modes that this copy lacks; run again to get them")
 
