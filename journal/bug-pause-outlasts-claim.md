@@ -17,10 +17,14 @@ To have the next holder give the stage a name of its own was weighed. Every read
 name, and a late rename of the *output* into the state folder would still have taken the finished copy away. A gate is known in one
 file, and is closed before recovery looks at anything.
 
+At first an agent closed only the gates of the version that it worked on, so a repair that was saved in another's was bought again
+(gate-hides-saved-repair, found by a model tester). It now closes all: `TestAnAgentClosesTheGatesOfItsOlderVersions`.
+
 **Cost.** A folder, four renames and about ten syncs of folders for each publish, on disks that are not local.
 
 **Not covered,** by the code: one late call inside the state folder, such as a removal, which can cost the next holder a file that
-it fetches again; the late pruning of an agent's expired version; and late writes through a descriptor that is already open.
+it fetches again; the late pruning of an agent's expired version; and late writes of pieces. One trial woke a paused
+run while its successor was in its own rename, and the copy was right.
 
 **Tests.** `TestAPauseInsideARenamePublishesNothing` stalls each rename of a publish and of a repair in turn.
 `TestCrashAtEveryOperation` has three rows with gates. Also `TestAMachineThatWasPausedMovesAndRemovesNothing` and `TestAGateThatABackupBringsBackIsSetAside`.

@@ -6,7 +6,7 @@ and three more had a standing copy follow the source. Each pass of the testers f
 **The rules.**
 
 1. *Whenever `current` moves, and whoever moves it, the version that it comes to is closed wherever the operator had closed the last.*
-   See `closeAsLast` and `store.CloseLike`. This replaced `catchUp`, `endRollback`, `closeAsRejected`, `Policy.Rejected`, the case in which the vault
+   See `closeAsLast` and `store.Closing`. This replaced `catchUp`, `endRollback`, `closeAsRejected`, `Policy.Rejected`, the case in which the vault
    follows a rollback, and the note's own intersection.
 2. *A standing copy follows the source's mode in one way,* whether the job or the policy has that mode: `standing.refit`. The same test,
    `misfit`, says whether a kept version will do for a new job. This replaced `refitTop`, `refitFolders`, `noteWithheld` and a loop in `refit`.
@@ -19,5 +19,15 @@ and three more had a standing copy follow the source. Each pass of the testers f
 - Two versions may differ in group or access list. To intersect them, as before, would lock the new group out of the version in use at
   a rollback. So the users are those of the last version if that was changed later, and otherwise the two are intersected. That also hands on a `chown`.
 - A folder's mode that is no part of the job does not end a rollback. A folder that cannot be asked counts as closed, so one error would bring back the bad release.
+
+**What the first form got wrong.** A model tester found these within half an hour. The first three have rows in
+`TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid`, and the last has `TestAPruneIsNotTakenForAChangeOfGroup`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| rollback-closes-good-version | A hook's file made the source's closing of the top pass for the operator's | That doubt keeps a thing closed, but closes nothing that is open |
+| rollback-changes-users-links | The `chmod` went through a user's hard link | Such a file first gets an inode of its own |
+| second-rollback-reopens-file | The version in between lacked the file | The rejected version is the model for such names |
+| rollback-locks-out-both-groups | A prune moved a file's change time, so it seemed to have been changed later | A time before the last prune does not count |
 
 **Cost.** Each switch looks at every name once more, in both versions.

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"path/filepath"
+
 	"mete/internal/disk"
 	"mete/internal/state"
 	"mete/internal/store"
@@ -38,9 +40,19 @@ func (s *versions) closeAsLast(v version) error {
 	if last == v || last == (version{}) {
 		return nil
 	}
-	var top *store.Allowed
-	if noted, err := accessNote.Read(s.locked()); err == nil {
-		top = &noted
+	like := store.Closing{Models: []string{s.path(last)}, Pruned: s.prunedBy()}
+	if chosen := s.chosen(); chosen != last && chosen != v && chosen != (version{}) { // for the names that the last one lacks
+		like.Models = append(like.Models, s.path(chosen))
 	}
-	return store.CloseLike(s.path(v), s.path(last), top)
+	if noted, err := accessNote.Read(s.locked()); err == nil {
+		like.Top = &noted
+	}
+	return like.Apply(s.path(v))
+}
+
+// prunedBy returns when a version was last made or removed, or when the link was turned if that is earlier.
+func (s *versions) prunedBy() int64 {
+	folder, _ := disk.OS.Stat(s.pin.Target)
+	link, _ := disk.OS.Stat(filepath.Join(filepath.Dir(s.pin.Name), Current))
+	return min(folder.Modified, link.Modified-1)
 }

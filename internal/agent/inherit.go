@@ -28,6 +28,9 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			a.Log.Warn("this state folder holds none of mete's records, so it is left alone; remove it unless it is yours", "state", state.Dir(path))
 			continue
 		}
+		if err := store.CloseGates(path, p); err != nil {
+			return nil, err
+		}
 		var r *replica.Replica
 		if len(donors) > 0 {
 			r = replica.Defer(path)

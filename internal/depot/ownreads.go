@@ -81,6 +81,7 @@ func (l ReadHashList) Put(piece, nth int, h ReadHash) {
 // Keep is as for ReadHashes. A piece may get several records.
 func (l ReadHashList) Keep(s *store.Store) error {
 	const mostPieces = 1024
+	s.ExpectRecords(0, l.Len()*readHashSize*3/2)
 	some := ReadHashes{}
 	defer some.Keep(s)
 	return l.Each(func(p placedHash) error {

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 
-	"mete/internal/disk"
-	"mete/internal/state"
-
+	"mete/internal/background"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 	"mete/internal/readback"
+	"mete/internal/state"
 	"mete/internal/store"
 	"mete/internal/tripwire"
 )
@@ -61,6 +61,7 @@ func ReadPast(out string) (Past, error) {
 	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
+	background.MakeRoom(len(spec.Files) * 32) // for the layout, and what is derived from the journal
 	j, err := job.New(spec.Spec)
 	if err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)

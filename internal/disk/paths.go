@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -165,13 +166,16 @@ func Unshare(fsys FS, name string) error {
 	if err != nil || info.Links < 2 {
 		return err
 	}
+	return Replace(fsys, name, name+TempSuffix, func(to File) error { return CopyInto(fsys, to, name) })
+}
+
+// CopyInto fills an empty file with the bytes of another.
+func CopyInto(fsys FS, to File, name string) error {
 	from, err := fsys.OpenFile(name, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
-	return Replace(fsys, name, name+TempSuffix, func(to File) error {
-		_, err := io.Copy(io.NewOffsetWriter(to, 0), io.NewSectionReader(from, 0, info.Size))
-		return err
-	})
+	_, err = io.Copy(io.NewOffsetWriter(to, 0), io.NewSectionReader(from, 0, math.MaxInt64))
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 func (k keeper) accessOf(name string) disk.Access {
@@ -89,4 +90,90 @@ func (k keeper) awaitDiskTick() {
 	}
 	for first := now(); now().Equal(first); {
 	}
+}
+
+func TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid(t *testing.T) {
+	t.Parallel()
+	chmod := func(k keeper, path string, mode fs.FileMode) { k.Must(os.Chmod(path, mode)) }
+	for name, play := range map[string]func(k keeper) (path string, open bool){
+		"a hook has added to a top that the source closed": func(k keeper) (string, bool) {
+			k.again(func() {
+				chmod(k, filepath.Join(k.Dir, DataName), 0o700)
+				k.put("db", "B", 0o644)
+			})
+			k.awaitDiskTick()
+			k.Must(os.WriteFile(filepath.Join(k.link(), "index"), nil, 0o644))
+			k.again(func() { k.turnTo("A") })
+			return k.link(), true
+		},
+		"the user has a link to the older file": func(k keeper) (string, bool) {
+			k.Must(os.Link(filepath.Join(k.link(), "db"), filepath.Join(k.Dir, "mine")))
+			k.release("B")
+			chmod(k, filepath.Join(k.link(), "db"), 0o600)
+			if k.again(func() { k.turnTo("A") }); k.modeOf("db") != 0o600 || k.shown() != "A" {
+				k.Errorf("the version's own file has %q, and mode %v", k.shown(), k.modeOf("db"))
+			}
+			return filepath.Join(k.Dir, "mine"), true
+		},
+		"it passes through a version that lacks the file": func(k keeper) (string, bool) {
+			for _, release := range []string{"B", "C", "D"} {
+				k.again(func() {
+					k.put("db", release, 0o644)
+					if k.put("f", release, 0o644); release == "C" {
+						k.Must(os.Remove(filepath.Join(k.Dir, DataName, "f")))
+					}
+				})
+			}
+			chmod(k, filepath.Join(k.link(), "f"), 0o600)
+			k.again(func() { k.turnTo("C") })
+			k.again(func() { k.turnTo("B") })
+			return filepath.Join(k.link(), "f"), false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				chmod(k, filepath.Join(k.Dir, DataName), 0o755)
+				k.again(func() {})
+				umask := k.modeOf("db") & k.modeOf("") & 0o044
+				path, open := play(k)
+				info, err := os.Stat(path)
+				if k.Must(err); open && info.Mode()&0o044 != umask || !open && info.Mode()&0o044 != 0 {
+					k.Errorf("it has mode %v", info.Mode())
+				}
+			})
+		})
+	}
+}
+
+func TestAPruneIsNotTakenForAChangeOfGroup(t *testing.T) {
+	if os.Chown(t.TempDir(), -1, 5002) != nil {
+		t.Skip("only root may give a file any group")
+	}
+	runKeeper(t, []string{"--hard-links"}, func(k keeper) {
+		k.again(func() { k.put("other", "1", 0o644) })
+		k.release("B")
+		k.Must(os.Chown(filepath.Join(k.link(), "db"), -1, 5002))
+		k.awaitDiskTick()
+		k.again(func() { k.put("other", "2", 0o644) })
+		k.awaitDiskTick()
+		if k.again(func() { k.turnTo("A") }); k.accessOf("db").Group != 5002 {
+			k.Errorf("it has %+v", k.accessOf("db"))
+		}
+	})
+}
+
+func TestAnAgentClosesTheGatesOfItsOlderVersions(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.again(func() {
+			folders, _ := k.kept()
+			stage := state.Stage.In(filepath.Join(state.Dir(folders[0]), state.GatePrefix+"x"))
+			k.Must(os.MkdirAll(stage, 0o700))
+			k.Must(os.Rename(filepath.Join(folders[0], "db"), filepath.Join(stage, "db")))
+			k.put("new", "1", 0o644)
+			k.Vault.TakeBill()
+		})
+		if read := k.Vault.TakeBill().ByFile; read["db"] > 0 {
+			k.Errorf("it read %v", read)
+		}
+	})
 }

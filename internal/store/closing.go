@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"path/filepath"
 
 	"mete/internal/disk"
 )
@@ -32,13 +33,76 @@ func AllowedAtTop(out string) (Allowed, bool) {
 	return e.allowed(), found
 }
 
-// within narrows an entry to what is allowed of another. If that one was changed later, it also says who the owner, the group and the listed users are.
-func (e standingEntry) within(other Allowed) standingEntry {
+// A Closing says what a copy is to be closed like.
+type Closing struct {
+	Models []string // the first that has a name decides
+	Top    *Allowed // stands for the top of the first, if that is gone
+	// Pruned is a time up to which a file's change time may be only that of mete's removing another name.
+	Pruned int64
+}
+
+// Apply closes a finished copy wherever the operator has closed the models, which may be of other releases.
+func (like Closing) Apply(out string) error {
+	var copies []*standing
+	for _, path := range append([]string{out}, like.Models...) {
+		c, err := openStanding(path, Policy{})
+		if err != nil {
+			return err
+		}
+		copies = append(copies, c)
+	}
+	c := copies[0]
+	defer c.save()
+	return disk.WalkReachable(c.fs, c.out, func(fsys disk.FS, name string, _ disk.Info) error {
+		e, found := c.find(fsys, name)
+		if !found {
+			return nil
+		}
+		closed := like.closed(fsys, name, e, copies[1:])
+		if closed == e {
+			return nil
+		} else if err := c.setApart(fsys, name, closed); !errors.Is(err, fs.ErrPermission) && !disk.Missing(err) { // it may be another user's
+			return err
+		}
+		return nil
+	})
+}
+
+func (like Closing) closed(fsys disk.FS, name string, e standingEntry, models []*standing) standingEntry {
+	for _, model := range models {
+		if other, known := model.find(fsys, name); known && other.info == e.info {
+			return e
+		} else if known {
+			other.owed |= model.owing().seemsWithheld(name, other, e)
+			return like.narrowed(e, other.allowed())
+		} else if name == "" && like.Top != nil {
+			return like.narrowed(e, *like.Top)
+		}
+	}
+	return e
+}
+
+// seemsWithheld returns the bits that the source withheld from a model, though it has been touched since, if
+// they are all that it lacks of e. That doubt is reason to keep a thing closed, but not to close one that is open.
+func (r *receipt) seemsWithheld(name string, model, e standingEntry) fs.FileMode {
+	bits := r.entry(name).Withheld.Bits
+	onlyAddedTo := model.info.Type.IsDir() && model.info.Changed == model.info.Modified
+	if name == "" && !onlyAddedTo || model.Perm&bits != 0 || (e.Perm|e.owed)&0o055&^(model.Perm|bits) != 0 {
+		return 0
+	}
+	return bits
+}
+
+// narrowed returns an entry with no more than is allowed of another. If that one was changed later, it also says who the owner, the group and the listed users are.
+func (like Closing) narrowed(e standingEntry, other Allowed) standingEntry {
 	most := other.Succeeding(other.Folder, e.info.Type.IsDir())
 	if most.Perm&disk.OwnerExec == 0 { // it was no program
 		most.Perm |= most.Perm & disk.AllRead >> 2
 	}
-	if other.Changed > e.info.Changed {
+	if !other.Folder && most.Perm&disk.AllWrite == 0 { // versions may have shared it
+		most.Perm |= most.Perm & disk.AllRead >> 1
+	}
+	if other.Changed > e.info.Changed || e.info.Type == 0 && e.info.Changed <= like.Pruned {
 		e.Access = e.Access.WithUsersOf(most)
 	}
 	if !e.SameUsers(most) {
@@ -48,30 +112,28 @@ func (e standingEntry) within(other Allowed) standingEntry {
 	return e
 }
 
-// CloseLike closes a finished copy wherever the operator has closed another, which may be of another release. If that one is gone, top stands for it, unless that is nil.
-func CloseLike(out, model string, top *Allowed) error {
-	c, err1 := openStanding(out, Policy{})
-	other, err2 := openStanding(model, Policy{})
-	if err := cmp.Or(err1, err2); err != nil {
-		return err
-	}
-	defer c.save()
-	return disk.WalkReachable(c.fs, c.out, func(fsys disk.FS, name string, _ disk.Info) error {
-		var most Allowed
-		like, known := other.find(fsys, name)
-		if known {
-			most = like.allowed()
-		} else if name == "" && top != nil {
-			most = *top
-		} else {
-			return nil
-		}
-		e, found := c.find(fsys, name)
-		if !found || e.info == like.info || e.within(most) == e {
-			return nil
-		} else if err := c.set(fsys, name, e.within(most)); !errors.Is(err, fs.ErrPermission) && !disk.Missing(err) { // it may be another user's
+// setApart is set, but first gives a file with other names an inode of its own, if the disk has room. Those may be the user's.
+func (c *standing) setApart(fsys disk.FS, name string, e standingEntry) error {
+	path := disk.Join(c.out, name)
+	if have, _ := fsys.Access(path); e.info.Type == 0 && e.info.Links > 1 && have != e.Access {
+		if err := disk.UnlessFull(c.unshare(path, e.info, e.Access)); err != nil {
 			return err
 		}
-		return nil
+	}
+	return c.set(fsys, name, e)
+}
+
+func (c *standing) unshare(path string, info disk.Info, a disk.Access) error {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	folder, err := c.fs.Stat(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer c.fs.Unprotect(filepath.Dir(path))()
+	next := c.path("unshared" + disk.TempSuffix)
+	err = disk.Replace(c.fs, path, next, func(to disk.File) error {
+		return cmp.Or(disk.CopyInto(c.fs, to, path), c.fs.SetTime(next, info.Modified), c.fs.SetAccess(next, a))
 	})
+	return cmp.Or(err, c.fs.SetTime(filepath.Dir(path), folder.Modified))
 }

@@ -84,7 +84,15 @@ func (h home) gates() (gates []home, err error) {
 	return gates, err
 }
 
-// closeGates is for the holder of the lock, before it looks at the stage or the output.
+// CloseGates is for the holder of the lock, before it looks at the stage or the output.
+func CloseGates(out string, p Policy) error {
+	h, err := newHome(disk.OS, out)
+	if h.policy = p; err != nil {
+		return err
+	}
+	return disk.Explain(h.closeGates())
+}
+
 func (h home) closeGates() error {
 	gates, err := h.gates()
 	for i := 0; i < len(gates) && err == nil; i++ {

@@ -14,8 +14,9 @@ import (
 // mete's own chmod would pass for the operator's. Calls for different entries may overlap.
 type standing struct {
 	home
-	owing   func() *receipt
-	changed *sorted.Map[accessChange]
+	owing     func() *receipt
+	changed   *sorted.Map[accessChange]
+	replacing sync.Mutex // held to put another inode in a file's place
 }
 
 // A standingEntry is a file or folder of such a copy.
@@ -32,7 +33,7 @@ type accessChange struct {
 }
 
 func (h home) standing() *standing {
-	return &standing{h, sync.OnceValue(h.withheldEntries), sorted.NewMap(func(c *sorted.Coder, a, before *accessChange) {
+	return &standing{home: h, owing: sync.OnceValue(h.withheldEntries), changed: sorted.NewMap(func(c *sorted.Coder, a, before *accessChange) {
 		sorted.Number(c, &a.withheld.Bits, before.withheld.Bits)
 		sorted.Number(c, &a.withheld.Left, before.withheld.Left)
 		sorted.Number(c, &a.from, before.from)
