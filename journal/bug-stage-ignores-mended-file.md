@@ -8,7 +8,7 @@
 
 **Fix.** They also watch the version of the first file that fails its checksum.
 
-**Cost.** One more `HEAD` at each look. A file that is mended between its last read and the first look is still missed;
-the same command then resumes.
+**Cost.** One more `HEAD` at each look. A file that is mended between its last read and the first look is still missed,
+by the code; the same command then resumes. A model tester aimed at that moment, and it did not show.
 
 **Test.** `TestStageGoesOnOnceAFileIsMendedUnderTheSameChecksums`.

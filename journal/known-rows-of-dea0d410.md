@@ -93,12 +93,12 @@ An open row names its marked test, which is expected to fail.
 | `TestAPeerThatCanOnlyDialOutFinishes`, and four weaker tests of leaving | Open |
 | Those of `--max-reads` between jobs | Not restored, with P16. `TestAnIdleAgentPaysForItsSealOnlyOnceInManyChecks` bounds those reads |
 | The audit's `paid-once` | [Restored in part](leads-of-dea0d410/core.md) |
-| Four mocks that send `Content-Location` | Open |
+| Four mocks that send `Content-Location` | One no longer does. The other three also run without it, and then allow each request one repeat, which is [the price of that guard](repeated-answers.md) |
 | The simulator took a stale cache for a liar | Mended: `TestDrawnNightsWithMisledPeers` |
-| The race detector skips the core and the simulator | Open |
+| The race detector skips the core and the simulator | It still does, and `TestTheCoreAndItsSimulatorStartNoGoroutine` now holds them to the reason |
 | Two tests of convictions | [Not restored](leads-of-dea0d410/core.md), as they wanted one outcome of a race |
-| `TestAStrangerCostsFewLooks` | Open |
-| `TestARosterThatKeepsChangingHoldsUpNoSync` | Open |
-| `TestASealThatComesBetweenTwoRunsCostsNothingSaved` | Open |
+| `TestAStrangerCostsFewLooks` | Restored by `TestAStrangerCostsAWaitingPeerFewLooks`. A waiting peer rightly lists the vault, so its listings are bounded, not forbidden |
+| `TestARosterThatKeepsChangingHoldsUpNoSync` | Restored, in fake time, by `TestASyncFinishesBetweenTwoRosters` |
+| `TestASealThatComesBetweenTwoRunsCostsNothingSaved` | Restored, in fake time, by `TestASealThatFollowsAStopInMidReadCostsNothing` |
 | The check of liar-jams-rate-limits | Replaced by `TestCallersTakeAtMostHalfOfTheDownloadLimit` |
 | The planted bug "a follower has credit" | [Explained](leads-of-dea0d410/core.md): `TestAFollowerNeitherReadsNorSigns` |

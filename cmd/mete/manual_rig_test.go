@@ -78,7 +78,7 @@ func (r *reader) on(host string, script ...string) {
 	}
 	s, text := r.shells[host], r.names.Replace(strings.Join(script, "\n"))
 	for _, url := range anyURL.FindAllString(text, -1) {
-		if url != "http://127.0.0.1" {
+		if url != "http://127.0.0.1" && !strings.HasPrefix(url, "spiffe:") { // which is only a name
 			r.Fatalf("%s is not on this machine:\n%s", url, text)
 		}
 	}
@@ -93,14 +93,18 @@ func (r *reader) on(host string, script ...string) {
 // sees waits for something that a command in the background prints.
 func (r *reader) sees(host, text string) { r.shells[host].await(r, regexp.QuoteMeta(text), 1) }
 
+func (r *reader) page(name string) string {
+	text, err := os.ReadFile(filepath.Join("../../docs", name))
+	check(r, err)
+	return string(text)
+}
+
 var codeInMarkdown = regexp.MustCompile("(?s)```\\w*\n(.*?)```|\n\n((?:    [^\n]*\n)+)|`([^`]+)`")
 
 // quote returns the first block or span of code in a page that has some words.
 func (r *reader) quote(page, words string) string {
 	r.Helper()
-	text, err := os.ReadFile(filepath.Join("../../docs", page))
-	check(r, err)
-	for _, match := range codeInMarkdown.FindAllStringSubmatch(string(text), -1) {
+	for _, match := range codeInMarkdown.FindAllStringSubmatch(r.page(page), -1) {
 		if code := strings.Join(match[1:], ""); strings.Contains(code, words) {
 			return strings.TrimSpace(code)
 		}

@@ -78,3 +78,28 @@ func TestEachEffectHasOneAuthor(t *testing.T) {
 		}
 	})
 }
+
+// CI runs these packages without the race detector, which is sound only while they have nothing to race.
+func TestTheCoreAndItsSimulatorStartNoGoroutine(t *testing.T) {
+	for _, folder := range []string{".", "*", "../ledger", "../quorum", "../sim"} {
+		names, _ := filepath.Glob(folder + "/*.go")
+		if len(names) == 0 {
+			t.Fatalf("%s is gone", folder)
+		}
+		for _, name := range names {
+			if strings.HasSuffix(name, "_test.go") || name == "../sim/sweep.go" { // which runs whole nights side by side, also in the tests of mete-lab
+				continue
+			}
+			f, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for node := range ast.Preorder(f) {
+				_, starts := node.(*ast.GoStmt)
+				if call, ok := node.(*ast.SelectorExpr); starts || ok && (call.Sel.Name == "Go" || call.Sel.Name == "AfterFunc") {
+					t.Errorf("%s starts a goroutine", name)
+				}
+			}
+		}
+	}
+}

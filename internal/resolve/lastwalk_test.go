@@ -24,6 +24,9 @@ type walkedTree struct {
 	release  int
 	switchAt int // the listing with which the next release appears
 	listings int
+	alike    bool            // its folders' answers are, as with nginx, so each may be asked for again
+	walked   map[string]bool // since the top was last listed
+	repeats  int
 	ownETags bool // which the listing does not imply
 }
 
@@ -31,8 +34,16 @@ func (v *walkedTree) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	written := time.Unix(1e9, 0).UTC()
-	w.Header().Set("Content-Location", r.URL.Path) // or the folders' answers would be alike, and asked for again
-	if strings.HasSuffix(r.URL.Path, "/") {
+	if !v.alike {
+		w.Header().Set("Content-Location", r.URL.Path)
+	}
+	if r.URL.Path == "/" {
+		v.walked = map[string]bool{}
+	}
+	if v.alike && v.walked[r.URL.Path] {
+		v.repeats++
+	} else if strings.HasSuffix(r.URL.Path, "/") {
+		v.walked[r.URL.Path] = true
 		if v.listings++; v.listings == v.switchAt {
 			v.release++
 		}
@@ -64,11 +75,14 @@ func TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged(t *testing.T) {
 		mirror         bool
 		walks, release int
 	}{
-		"unchanged":           {&walkedTree{}, false, 1, 1},
-		"changed before":      {&walkedTree{switchAt: 2*walk + 1}, false, 2, 2},
-		"changed in mid-walk": {&walkedTree{switchAt: 2*walk + walk/2}, false, 4, 2},
-		"HEADs say more":      {&walkedTree{ownETags: true}, false, 2, 1},
-		"another server":      {&walkedTree{}, true, 2, 1},
+		"unchanged":                     {&walkedTree{}, false, 1, 1},
+		"changed before":                {&walkedTree{switchAt: 2*walk + 1}, false, 2, 2},
+		"changed in mid-walk":           {&walkedTree{switchAt: 2*walk + walk/2}, false, 4, 2},
+		"alike and unchanged":           {&walkedTree{alike: true}, false, 1, 1},
+		"alike and changed before":      {&walkedTree{alike: true, switchAt: 2*walk + 1}, false, 2, 2},
+		"alike and changed in mid-walk": {&walkedTree{alike: true, switchAt: 2*walk + walk/2}, false, 4, 2},
+		"HEADs say more":                {&walkedTree{ownETags: true}, false, 2, 1},
+		"another server":                {&walkedTree{}, true, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +114,9 @@ func TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged(t *testing.T) {
 			}
 			c.tree.mu.Lock()
 			defer c.tree.mu.Unlock()
+			if c.tree.repeats > c.tree.listings {
+				t.Errorf("%d listings were repeated %d times", c.tree.listings, c.tree.repeats)
+			}
 			if got := c.tree.listings - 2*walk; got != c.walks*walk {
 				t.Errorf("the second run listed %d folders, want %d", got, c.walks*walk)
 			}

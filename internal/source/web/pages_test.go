@@ -77,11 +77,47 @@ func TestAFileOfWhichTheListingSaysTooLittleIsWatched(t *testing.T) {
 }
 
 // The server's ETags are nginx's, except in the folder that the test names.
-func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
+// A headCounter counts the HEADs of a server whose files all have one size and time.
+type headCounter struct {
+	alike          bool // so are its answers, as with nginx. Each may then be asked for once more, on a connection of its own
+	asked          sync.Map
+	first, repeats atomic.Int64
+}
+
+// count reports whether a request is no such repeat.
+func (c *headCounter) count(w http.ResponseWriter, r *http.Request) bool {
+	if !c.alike {
+		w.Header().Set("Content-Location", r.URL.Path)
+	} else if _, again := c.asked.Swap(r.URL.Path, true); again && r.Close {
+		c.repeats.Add(1)
+		return false
+	}
+	c.first.Add(1)
+	return true
+}
+
+func (c *headCounter) expect(t *testing.T, want int64) {
+	t.Helper()
+	if first, repeats := c.first.Load(), c.repeats.Load(); first > want || first+repeats < want || repeats > want {
+		t.Errorf("%d HEADs, not %d, with %d repeats", first, want, repeats)
+	}
+}
+
+func withAnswersAlikeOrNot(t *testing.T, test func(t *testing.T, alike bool)) {
 	t.Parallel()
+	for _, alike := range []bool{false, true} {
+		t.Run(fmt.Sprint("alike=", alike), func(t *testing.T) { test(t, alike) })
+	}
+}
+
+func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
+	withAnswersAlikeOrNot(t, askAboutManyFiles)
+}
+
+func askAboutManyFiles(t *testing.T, alike bool) {
 	const each = backend.MaxOptionalHeads + 100
 	for odd, want := range map[string]int64{"none": backend.MaxOptionalHeads + 1, "small": 1 + 2*each} {
-		var heads atomic.Int64
+		heads := &headCounter{alike: alike}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			folder, name, _ := strings.Cut(r.URL.Path[1:], "/")
 			size := map[string]int{"large": 2, "small": 1}[folder]
@@ -95,8 +131,7 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 				}
 				fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
 			default:
-				heads.Add(1)
-				w.Header().Set("Content-Location", r.URL.Path) // or the answers would be alike, and asked for again
+				heads.count(w, r)
 				w.Header().Set("Content-Length", fmt.Sprint(size))
 				if w.Header().Set("ETag", fmt.Sprintf(`"10-%d"`, size)); folder == odd {
 					w.Header().Set("ETag", `"odd"`)
@@ -106,9 +141,7 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 		defer server.Close()
 		src := MustNew(t, server.URL+"/")
 		files := MustList(t, src)
-		if got := heads.Load(); got != want {
-			t.Errorf("%s: %d HEADs, not %d", odd, got, want)
-		}
+		heads.expect(t, want)
 		for _, f := range files {
 			if served, err := src.Stat(t.Context(), f.Name); !served.EqualButTime(f) {
 				t.Fatalf("%s: listed %+v, but served %+v (%v)", odd, f, served, err)
@@ -118,9 +151,13 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 }
 
 func TestOfVeryManyFoldersOnlyTheHighestAreAskedAbout(t *testing.T) {
-	t.Parallel()
+	withAnswersAlikeOrNot(t, askAboutManyFolders)
+}
+
+func askAboutManyFolders(t *testing.T, alike bool) {
 	const deep = backend.MaxOptionalHeads + 200
-	var heads, headsOfHigh atomic.Int64
+	heads := &headCounter{alike: alike}
+	var headsOfHigh atomic.Int64
 	url := Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/":
@@ -134,13 +171,14 @@ func TestOfVeryManyFoldersOnlyTheHighestAreAskedAbout(t *testing.T) {
 		case strings.HasSuffix(r.URL.Path, "/"):
 			fmt.Fprint(w, `[{"name":"file","type":"file","size":1,"mtime":"Thu, 01 Jan 1970 00:00:16 GMT"}]`)
 		default:
-			if heads.Add(1); r.URL.Path == "/high/file" {
+			if heads.count(w, r) && r.URL.Path == "/high/file" {
 				headsOfHigh.Add(1)
 			}
-			Canned(http.StatusOK, "x", "ETag", `"10-1"`, "Content-Length", "1", "Content-Location", r.URL.Path)(w, r)
+			Canned(http.StatusOK, "x", "ETag", `"10-1"`, "Content-Length", "1")(w, r)
 		}
 	}))
-	if files := MustList(t, MustNew(t, url)); len(files) != deep+1 || headsOfHigh.Load() != 1 || heads.Load() != backend.MaxOptionalHeads+1 {
-		t.Errorf("%d files took %d HEADs, with %d in the high folder", len(files), heads.Load(), headsOfHigh.Load())
+	if files := MustList(t, MustNew(t, url)); len(files) != deep+1 || headsOfHigh.Load() != 1 {
+		t.Errorf("%d files, with %d HEADs in the high folder", len(files), headsOfHigh.Load())
 	}
+	heads.expect(t, backend.MaxOptionalHeads+1)
 }

@@ -298,7 +298,6 @@ func TestACacheOnTheWayIsToldToAskTheVault(t *testing.T) {
 			version = "new"
 		}
 		w.Header().Set("ETag", `"`+version+`"`)
-		w.Header().Set("Content-Location", r.URL.Path) // or the seal would look like the file again
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(version))
 	})
 	bucket := ServeS3(t, cache)
