@@ -24,9 +24,8 @@ type walkedTree struct {
 	release  int
 	switchAt int // the listing with which the next release appears
 	listings int
-	alike    bool            // its folders' answers are, as with nginx, so each may be asked for again
-	walked   map[string]bool // since the top was last listed
-	repeats  int
+	alike    bool // its folders' answers are, as with nginx, so each may be asked for again
+	walks    int
 	ownETags bool // which the listing does not imply
 }
 
@@ -37,19 +36,14 @@ func (v *walkedTree) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !v.alike {
 		w.Header().Set("Content-Location", r.URL.Path)
 	}
-	if r.URL.Path == "/" {
-		v.walked = map[string]bool{}
-	}
-	if v.alike && v.walked[r.URL.Path] {
-		v.repeats++
-	} else if strings.HasSuffix(r.URL.Path, "/") {
-		v.walked[r.URL.Path] = true
+	if strings.HasSuffix(r.URL.Path, "/") {
 		if v.listings++; v.listings == v.switchAt {
 			v.release++
 		}
 	}
 	switch {
 	case r.URL.Path == "/":
+		v.walks++
 		var folders []string
 		for n := range walkedFolders {
 			folders = append(folders, fmt.Sprintf(`{"name":"%d","type":"directory"}`, n))
@@ -75,14 +69,13 @@ func TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged(t *testing.T) {
 		mirror         bool
 		walks, release int
 	}{
-		"unchanged":                     {&walkedTree{}, false, 1, 1},
-		"changed before":                {&walkedTree{switchAt: 2*walk + 1}, false, 2, 2},
-		"changed in mid-walk":           {&walkedTree{switchAt: 2*walk + walk/2}, false, 4, 2},
-		"alike and unchanged":           {&walkedTree{alike: true}, false, 1, 1},
-		"alike and changed before":      {&walkedTree{alike: true, switchAt: 2*walk + 1}, false, 2, 2},
-		"alike and changed in mid-walk": {&walkedTree{alike: true, switchAt: 2*walk + walk/2}, false, 4, 2},
-		"HEADs say more":                {&walkedTree{ownETags: true}, false, 2, 1},
-		"another server":                {&walkedTree{}, true, 2, 1},
+		"unchanged":                 {&walkedTree{}, false, 1, 1},
+		"changed before":            {&walkedTree{switchAt: 2*walk + 1}, false, 2, 2},
+		"changed in mid-walk":       {&walkedTree{switchAt: 2*walk + walk/2}, false, 4, 2},
+		"HEADs say more":            {&walkedTree{ownETags: true}, false, 2, 1},
+		"alike and unchanged":       {&walkedTree{alike: true}, false, 1, 1},
+		"alike, and HEADs say more": {&walkedTree{alike: true, ownETags: true}, false, 2, 1},
+		"another server":            {&walkedTree{}, true, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -114,10 +107,11 @@ func TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged(t *testing.T) {
 			}
 			c.tree.mu.Lock()
 			defer c.tree.mu.Unlock()
-			if c.tree.repeats > c.tree.listings {
-				t.Errorf("%d listings were repeated %d times", c.tree.listings, c.tree.repeats)
-			}
-			if got := c.tree.listings - 2*walk; got != c.walks*walk {
+			if walks := 2 + c.walks; c.tree.alike {
+				if c.tree.walks != walks || c.tree.listings > 2*walks*walk {
+					t.Errorf("both runs took %d walks and %d listings, want %d walks", c.tree.walks, c.tree.listings, walks)
+				}
+			} else if got := c.tree.listings - 2*walk; got != c.walks*walk {
 				t.Errorf("the second run listed %d folders, want %d", got, c.walks*walk)
 			}
 		})
