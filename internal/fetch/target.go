@@ -52,9 +52,9 @@ func (t target) Commit(context.Context, string) error {
 // Recover notes what the failure shows of an output that was called done.
 func (t target) Recover(_ context.Context, f runner.Failure) bool {
 	switch {
-	case !t.serving && f.Stage == runner.Serving:
-		t.unfit = errDamaged // it was stopped in the midst of a repair
-	case t.serving && f.Stage != runner.Serving && f.FoundWrong:
+	case f.Stage == runner.Serving && (!t.serving || f.FoundWrong):
+		t.unfit = cmp.Or(t.unfit, errDamaged) // it was stopped in the midst of a repair
+	case t.serving && f.FoundWrong:
 		t.unfit = cmp.Or(t.unfit, errOutdated)
 	}
 	return false

@@ -99,3 +99,20 @@ func beginLaterJob(f *Fleet, kind string, late *Peer) Peers {
 	publishSeal(f, 4)
 	return Peers{late}
 }
+
+func TestAGetThatFindsItsOutputDamagedInALaterJobFailsIfItIsStopped(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, _ *Peer) {
+		p := early[0]
+		early.Get("--scrub", "20s")
+		early.AwaitDone()
+		addMember(f).Get()
+		p.AwaitCount(DoneEvent, 2)
+		f.Net.Pause(p.Name)
+		f.Must(os.WriteFile(filepath.Join(p.Out, "a"), Chunks(200, "rot"), 0o644))
+		p.Await("the scrub found rot")
+		time.Sleep(time.Second)
+		p.Stop()
+		p.AwaitExit(1)
+		p.Await("the disk lost part of the output")
+	})
+}
