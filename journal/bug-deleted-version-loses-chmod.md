@@ -9,6 +9,6 @@
 **Fix.** The older version [is closed as soon as the rollback is seen](rules-for-modes-and-rollbacks.md), and hands that on.
 
 **Limit.** A version that is deleted before the agent's next look leaves only the permissions of its top, as any deleted version does.
-Nothing on the disk then tells that `chmod` from none.
+A name that only the deleted version had is forgotten too, as any file is that a release drops. Nothing on the disk then tells that `chmod` from none.
 
 **Tests.** `TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted` and `TestARollbackKeepsTheOperatorsClosingsAndNotTheSources`.

@@ -7,7 +7,16 @@ its file, the copy's opens too.
 
 **Cause.** Such a `chmod` leaves only a new change time. mete heeds that on the top folder alone.
 
-**Left.** A backup with `cp -al`, or mete's own link just before a kill, leaves the very same trace on a file. To heed
-it would keep those files closed for good after an ordinary fault. That was weighed on paper, and not built.
+**Tried.** A build that heeds the change time of every file was run on a file that the source opens from 600 to 644.
+
+| Between the two syncs | This build | That one |
+|---|---|---|
+| Nothing | 644 | 644 |
+| `chmod 600` | 644 | 600 |
+| A backup with `cp -al`, since removed | 644 | 600 |
+| A backup with `tar --atime-preserve` | 644 | 600 |
+
+**Left.** The last three leave the very same inode, so no program can tell them apart. The manual promises that the copy follows a
+source that widens a mode, and a backup is plainer use than such a `chmod`. So that build was dropped.
 
 **Test.** `TestAChmodThatChangesNoBitStandsBelowTheTop` is expected to fail.

@@ -20,7 +20,7 @@ and three more had a standing copy follow the source. Each pass of the testers f
   a rollback. So the users are those of the last version if that was changed later, and otherwise the two are intersected. That also hands on a `chown`.
 - A folder's mode that is no part of the job does not end a rollback. A folder that cannot be asked counts as closed, so one error would bring back the bad release.
 
-**What the first form got wrong.** A model tester found these within half an hour. The first three have rows in
+**What the first form got wrong.** A model tester found these within half an hour. The first four have rows in
 `TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid`, and the last has `TestAPruneIsNotTakenForAChangeOfGroup`.
 
 | Find | Cause | Fix |
@@ -28,6 +28,7 @@ and three more had a standing copy follow the source. Each pass of the testers f
 | rollback-closes-good-version | A hook's file made the source's closing of the top pass for the operator's | That doubt keeps a thing closed, but closes nothing that is open |
 | rollback-changes-users-links | The `chmod` went through a user's hard link | Such a file first gets an inode of its own |
 | second-rollback-reopens-file | The version in between lacked the file | The rejected version is the model for such names |
+| closing-bad-version-closes-good | The operator shut the bad version just after the turn | If its top has had a `chmod` since, no later change to it counts |
 | rollback-locks-out-both-groups | A prune moved a file's change time, so it seemed to have been changed later | A time before the last prune does not count |
 
 **Cost.** Each switch looks at every name once more, in both versions.

@@ -40,7 +40,12 @@ func (s *versions) closeAsLast(v version) error {
 	if last == v || last == (version{}) {
 		return nil
 	}
-	like := store.Closing{Models: []string{s.path(last)}, Pruned: s.prunedBy()}
+	folder, _ := disk.OS.Stat(s.pin.Target)
+	link, _ := disk.OS.Stat(filepath.Join(filepath.Dir(s.pin.Name), Current))
+	like := store.Closing{Models: []string{s.path(last)}, Pruned: min(folder.Modified, link.Modified-1)}
+	if top, _ := disk.OS.Stat(filepath.Join(s.pin.Target, last.String())); s.current() == v && top.Changed > link.Changed && top.Changed != top.Modified {
+		like.Left = link.Changed
+	}
 	if chosen := s.chosen(); chosen != last && chosen != v && chosen != (version{}) { // for the names that the last one lacks
 		like.Models = append(like.Models, s.path(chosen))
 	}
@@ -48,11 +53,4 @@ func (s *versions) closeAsLast(v version) error {
 		like.Top = &noted
 	}
 	return like.Apply(s.path(v))
-}
-
-// prunedBy returns when a version was last made or removed, or when the link was turned if that is earlier.
-func (s *versions) prunedBy() int64 {
-	folder, _ := disk.OS.Stat(s.pin.Target)
-	link, _ := disk.OS.Stat(filepath.Join(filepath.Dir(s.pin.Name), Current))
-	return min(folder.Modified, link.Modified-1)
 }

@@ -106,6 +106,16 @@ func TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid(t *testing.T) {
 			k.again(func() { k.turnTo("A") })
 			return k.link(), true
 		},
+		"the bad version is shut after the turn": func(k keeper) (string, bool) {
+			k.release("B")
+			k.again(func() {
+				k.turnTo("A")
+				k.awaitDiskTick()
+				folders, _ := k.kept()
+				chmod(k, folders[1], 0o700)
+			})
+			return k.link(), true
+		},
 		"the user has a link to the older file": func(k keeper) (string, bool) {
 			k.Must(os.Link(filepath.Join(k.link(), "db"), filepath.Join(k.Dir, "mine")))
 			k.release("B")

@@ -39,6 +39,15 @@ func TestARenamedFileOpensWhenTheSourceOpensIt(t *testing.T) {
 	})
 }
 
+func TestAProgramThatOnlyItsOwnerCouldRunOpensWithTheSource(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.releaseMode(0o744)
+		if k.releaseMode(0o755); k.modeOf("db")&0o111 != k.modeOf("db")&0o444>>2 {
+			k.Errorf("it has mode %v", k.modeOf("db"))
+		}
+	})
+}
+
 func TestAChmodThatChangesNoBitStandsBelowTheTop(t *testing.T) {
 	var broken error
 	runKeeper(t, nil, func(k keeper) {

@@ -36,9 +36,11 @@ func AllowedAtTop(out string) (Allowed, bool) {
 // A Closing says what a copy is to be closed like.
 type Closing struct {
 	Models []string // the first that has a name decides
-	Top    *Allowed // stands for the top of the first, if that is gone
+	Top    *Allowed // stands for the top of the first, if that is gone or shut
 	// Pruned is a time up to which a file's change time may be only that of mete's removing another name.
 	Pruned int64
+	// Left, if not 0, is when the first model went out of use. The operator has shut it since, so no later change to it counts.
+	Left int64
 }
 
 // Apply closes a finished copy wherever the operator has closed the models, which may be of other releases.
@@ -72,7 +74,7 @@ func (like Closing) closed(fsys disk.FS, name string, e standingEntry, models []
 	for _, model := range models {
 		if other, known := model.find(fsys, name); known && other.info == e.info {
 			return e
-		} else if known {
+		} else if known && (like.Left == 0 || other.info.Changed <= like.Left) {
 			other.owed |= model.owing().seemsWithheld(name, other, e)
 			return like.narrowed(e, other.allowed())
 		} else if name == "" && like.Top != nil {
