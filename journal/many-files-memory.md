@@ -88,6 +88,8 @@ A lone `get` of 500,000 files on tmpfs took 318 MiB on a night with changes, whe
 | The hashes of the peer's own reads were in memory three times | 33, in the import | The base's and the importer's lie in temporary files |
 | The time of writing took a file from 104 bytes to 112 | 8, in the import | A link's target takes 8 bytes and not 16 |
 
+It now takes 251 MiB. Each figure is of one run, on three busy cores. Agents, seals and larger trees can still pass 256.
+
 The last fix would have made the note `last-night` of release 0790001 unreadable, as gob goes by types. That note now has types of its own.
 
 **Tests.** `TestTheOutgoingFilesAreJudgedWithoutTheOthers`, `TestReadHashesAreTheSameInAFileAsInMemory`, `TestFieldsHasAllOfAFile`

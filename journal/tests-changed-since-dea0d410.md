@@ -11,11 +11,9 @@ of those that it doubted. It read as far as 70d0f483, and did not review new tes
 | `TestVisitsInEveryOrder` | That a peer under the quorum rule finishes beside hosts that do no more. They now get every piece once the visitor lacks only votes, and the search does not show that they would. | The old form fails for both quorum fleets that were run. An own read now needs its quorum, so this is a cost of that fix. |
 | The planted bugs "a misled peer that keeps its reads" and "its verdicts" | That a simulated fleet notices. A test of one peer's state catches both. | By their author's account the fleet now finishes with either. |
 | `TestItAgreesWithItsTwin` | A verdict on the vouch of an exposed peer whose vote the ledger has dropped. The rest follows the new rule, and is stricter about done. | Without the exception it fails at seed 9 of the checksum rule, where the peer wants such a vouch again. |
-| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new) | At most three folders for a file that comes and goes. It allows four. | Three fails 40 runs of 40. |
 | `TestTheBillForASealThatIsAheadOfItsUploadEnds` (new) | One release's cost for both peers together. Each may now spend that. | Its author saw 124 reads against 120. |
 | `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bug-old-seal-of-links-refused.md). |
 | `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. No Go test shows that AWS itself is spared. |
-| `TestFieldsHasAllOfAFile` | A `File` of at most 104 bytes. It allows 112. | The time of writing and its flag do not fit in 104. |
 | `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` (new) | That the job keeps its ID, so that mirrors share it. | The old form fails. That is the open bug `mirrored-buckets-split-fleet`, which has a marked test. |
 | `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. The cause is that of `midsync-reupload-strands-member`, whose marked test has only members. |
 
@@ -23,6 +21,8 @@ of those that it doubted. It read as far as 70d0f483, and did not review new tes
 
 | Test | The gap, now closed |
 |---|---|
+| `TestFieldsHasAllOfAFile` | It allowed a `File` of 112 bytes. It wants 104 again. This row is by the author of that fix. |
+| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | It allowed any four folders for a file that comes and goes. It wants three again, besides one standby. This row is by the author of that change. |
 | `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | It wanted two readers in each zone on only four seeds of eight. With [the fix](bug-seats-stay-uneven.md) it wants them on all. |
 | `TestNobodyIsLeftBehind` (new) | At a late seal it ran the members that had left again. With [the fix](bug-late-seal-strands-last-nodes.md) they stay away. |
 | `TestAStrongerDeclarationReusesOnlyOwnReads` | It bounded reuse only by the peers' own counts of reads. Under the direct rule the vault must now have served each peer each chunk. |
