@@ -8,4 +8,7 @@
 
 **Fix.** Such a file is listed without a hash. That version is gone already, so nobody can read it.
 
+**Kin.** At first a `HEAD` left the hash out too, so agents that relied on it exited (digest-of-growing-file-ends-agent, found by a model
+tester). `TestAFileIsNeverDescribedWithoutItsDigest` shows that.
+
 **Test.** `TestAFileThatChangesWhileItIsHashedFailsNoListing` in internal/vault.

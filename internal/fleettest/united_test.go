@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// serveTwoMirrors gives each half of the fleet a mirror. The second half's was filled at another time, with these bytes.
+// serveTwoMirrors gives each half of the fleet a mirror. The second, which followers read too, was filled at another time, with these bytes.
 func serveTwoMirrors(f *Fleet, first, second []byte, filled int64) *site {
 	f.Vault.Put("", first)
 	s := &site{Fleet: f, dialect: asNginx}
@@ -67,4 +67,34 @@ func TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp(t *testing.
 			})
 		})
 	}
+}
+
+// A follower joins the united job after its own mirror has moved on, and so gets bytes that its ETag does not name.
+func TestAUnitedCopyIsNotBelievedWithoutItsHash(t *testing.T) {
+	Run(t, 5, func(f *Fleet) {
+		data, next, late := Chunks(60, "ref"), Chunks(60, "next"), f.Followers(1)[0]
+		serveTwoMirrors(f, data, data, 800_000_000)
+		getFromMirrors(f.Peers[1:], data)
+		f.Peers[1:].AwaitDone()
+		serveTwoMirrors(f, next, next, 800_000_600)
+		getFromMirrors(Peers{late}, data)
+		late.AwaitExit(0)
+		for _, p := range f.Peers[1:] {
+			p.Stop()
+		}
+		late.Start("get", "http://"+late.Name+":x@"+VaultHost+"/ref", "--trust-mtime", "--beta=0.3", "--overdraft=100")
+		late.AwaitDone()
+	})
+}
+
+func TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		for _, filled := range []int64{800_000_000, 900_000_000} {
+			serveTwoMirrors(f, data, data, filled)
+			getFromMirrors(f.Peers, data)
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
+		}
+	})
 }

@@ -13,17 +13,13 @@ import (
 
 // MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
 func (s *Spec) MayUnite() bool {
-	return !s.Declaration.Byzantine && !s.Seats && len(s.SealPages) == 0 && s.HashesEveryByte()
-}
-
-// HashesEveryByte reports whether each file has a trusted hash, and needs no time of writing beside that.
-func (s *Spec) HashesEveryByte() bool {
-	return !slices.ContainsFunc(s.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed })
+	unjudged := func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed }
+	return !s.Declaration.Byzantine && !s.Seats && len(s.SealPages) == 0 && !slices.ContainsFunc(s.Files, unjudged)
 }
 
 func (s *Spec) versionOf(f *dataset.File) string {
 	if s.AnyVersion {
-		return ""
+		return f.Checksum.Sum()
 	}
 	return f.Version
 }

@@ -20,19 +20,13 @@ func TestPiecesFromAnotherMirrorAreKeptOnlyUnderAHash(t *testing.T) {
 		plain(s)
 		s.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(content(s.Files[0]))))
 	}
-	for name, c := range map[string]struct {
-		pieces int
-		next   func(*job.Spec)
-		want   int64
-	}{
-		"unfinished, and then no hash": {5, plain, 0},
-		"unfinished, and then a hash":  {5, hashed, 500},
-		"finished":                     {10, plain, 1000},
-	} {
-		out := save(t, newJob(t, func(s *job.Spec) { hashed(s); s.AnyVersion = true }), c.pieces, true)
-		imported, err := Import(t.Context(), out, newJob(t, c.next), depot.Policy{}, nil)
-		if check(t, err); imported.Bytes != c.want {
-			t.Errorf("%s: %d bytes are reused, not %d", name, imported.Bytes, c.want)
+	for _, pieces := range []int{5, 10} {
+		for want, next := range map[int64]func(*job.Spec){0: plain, int64(100 * pieces): hashed} {
+			out := save(t, newJob(t, func(s *job.Spec) { hashed(s); s.AnyVersion, s.Mirrored = true, true }), pieces, true)
+			imported, err := Import(t.Context(), out, newJob(t, next), depot.Policy{}, nil)
+			if check(t, err); imported.Bytes != want {
+				t.Errorf("of %d pieces, %d bytes are reused, not %d", pieces, imported.Bytes, want)
+			}
 		}
 	}
 }

@@ -1,11 +1,19 @@
 package resolve
 
-import "mete/internal/depot"
+import (
+	"mete/internal/dataset"
+	"mete/internal/depot"
+)
 
-// stayUnited sets AnyVersion if the last job at an output had it, and was of the same data.
-func (l *Listing) stayUnited(out string) {
-	if last, err := depot.ReadOutline(out); err == nil && last.AnyVersion {
+// recallMirrors notes what the last job at an output says of jobs with AnyVersion.
+func (l *Listing) recallMirrors(out string) {
+	last, err := depot.ReadOutline(out)
+	if err != nil || !last.Mirrored {
+		return
+	}
+	l.mirrored = !last.Published || last.MayList(func(f dataset.File) bool { return f.Checksum.Trusted() })
+	if last.AnyVersion && last.Published {
 		past, err := depot.ReadPast(out)
-		l.AnyVersion = err == nil && depot.SameData(past.Job.Files, l.Files)
+		l.WasUnited = err == nil && depot.SameData(past.Job.Files, l.Files)
 	}
 }

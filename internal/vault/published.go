@@ -48,7 +48,7 @@ func (v *Vault) warmUp() error {
 		if f.Name == "" {
 			f.Name = v.config.Data.Single()
 		}
-		if _, err := v.digest(f); err != nil {
+		if _, err := v.listedDigest(f); err != nil {
 			return err
 		}
 	}
@@ -56,6 +56,15 @@ func (v *Vault) warmUp() error {
 		_, err = v.currentSeal()
 	}
 	return err
+}
+
+// listedDigest is digest, but gives none for a version that is gone already. A reader that wants the file lists again.
+func (v *Vault) listedDigest(f dataset.File) ([]byte, error) {
+	sum, err := v.digest(f)
+	if errors.Is(err, backend.ErrChanged) || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return sum, err
 }
 
 // digest returns the SHA-256 of f, or nil if it is not published.
@@ -76,9 +85,6 @@ func (v *Vault) digest(f dataset.File) ([]byte, error) {
 		}
 		return sum[:], err
 	})
-	if errors.Is(err, backend.ErrChanged) || errors.Is(err, fs.ErrNotExist) { // so no reader can get this version, and one that wants the file lists again
-		return nil, nil
-	}
 	return sum.([]byte), err
 }
 

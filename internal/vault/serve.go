@@ -104,7 +104,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 			e.Mode = fmt.Sprintf("%o", uint32(f.Mode.Perm()))
 		}
 		if utf8.ValidString(f.Name) { // no other is served
-			sum, err := v.digest(f)
+			sum, err := v.listedDigest(f)
 			if err != nil {
 				return err
 			}

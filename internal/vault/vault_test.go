@@ -380,3 +380,35 @@ func TestAFileThatChangesWhileItIsHashedFailsNoListing(t *testing.T) {
 		t.Errorf("got %d, %s", answer.Code, answer.Body)
 	}
 }
+
+// restless is data whose file has another version each time that it is opened.
+type restless struct {
+	Data
+	opened *int
+}
+
+func (d restless) Open(name string) (*Object, error) {
+	o, err := d.Data.Open(name)
+	if *d.opened++; err == nil {
+		o.Version = fmt.Sprintf(`"%d"`, *d.opened)
+	}
+	return o, err
+}
+
+func TestAFileIsNeverDescribedWithoutItsDigest(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "a")
+	written := os.WriteFile(path, []byte("so far"), 0o644)
+	data, err := OnDisk(path)
+	if written != nil || err != nil {
+		t.Fatal(written, err)
+	}
+	v, err := New(Config{Data: restless{data, new(int)}, Digest: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := httptest.NewRecorder()
+	if v.ServeHTTP(answer, httptest.NewRequest("HEAD", "/a", nil)); answer.Code < http.StatusInternalServerError {
+		t.Errorf("got %d, %v", answer.Code, answer.Header())
+	}
+}

@@ -1,0 +1,25 @@
+package job
+
+import (
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+func TestAJobIsUnitedOnlyWithItsOwnHashes(t *testing.T) {
+	t.Parallel()
+	of := func(digit string, united bool) *Job {
+		file := dataset.File{Size: 1, Version: "1", Checksum: dataset.NewChecksum(dataset.SHA256, strings.Repeat(digit, 64))}
+		j, err := New(Spec{Peers: 3, ChunkSize: 1, Rule: Crash, Declaration: Declaration{Beta: 0.3, Risk: 1e-9}, Files: []dataset.File{file}, AnyVersion: united})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return j
+	}
+	for digit, want := range map[string]bool{"a": true, "b": false} {
+		if of("a", false).IsUnitedIn(of(digit, true).String()) != want {
+			t.Errorf("it would follow a job with the hash %s: %t", digit, !want)
+		}
+	}
+}
