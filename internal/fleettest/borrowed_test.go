@@ -1,6 +1,7 @@
 package fleettest
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/disk"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -114,5 +116,38 @@ func TestAGetThatFindsItsOutputDamagedInALaterJobFailsIfItIsStopped(t *testing.T
 		p.Stop()
 		p.AwaitExit(1)
 		p.Await("the disk lost part of the output")
+	})
+}
+
+// A file in the way of the later job's folder stands for a disk with no room at all.
+func TestGetsWithNoRoomForALaterJobStayForALateMember(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, _ *Peer) {
+		early.Get()
+		early.AwaitDone()
+		f.Must(os.WriteFile(filepath.Dir(state.ServingPath(early[0].Out)), nil, 0o600))
+		addMember(f).Get()
+		var broken error
+		if Until(early[0].Exited) {
+			broken = errors.New("it has left a member that has yet to start")
+			early[0].Await("can't serve the peers")
+		}
+		knownbug.Expect(f, "tight-disk-strands-new-member", broken)
+	})
+}
+
+func TestAGetRepairsItsOutputWhileItServesALaterJob(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, _ *Peer) {
+		p := early[0]
+		early.Get("--scrub", "20s")
+		early.AwaitDone()
+		addMember(f).Get()
+		p.AwaitCount(DoneEvent, 2)
+		f.Must(os.WriteFile(filepath.Join(p.Out, "a"), Chunks(200, "rot"), 0o644))
+		p.AwaitCount(DoneEvent+`|"event":"failed"`, 3)
+		var broken error
+		if sum, _ := TreeSum(p.Out); sum != f.Vault.Sum() {
+			broken = errors.New("it only reports the damage")
+		}
+		knownbug.Expect(f, "later-job-leaves-rot", broken)
 	})
 }

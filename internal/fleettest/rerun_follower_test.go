@@ -1,20 +1,26 @@
 package fleettest
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // followerCatchesRelease changes the data in mid-sync, and runs each get again when it fails.
 // The follower reads nothing, so it is the last to notice.
-func followerCatchesRelease(f *Fleet, names ...string) bool {
+func followerCatchesRelease(f *Fleet, host string, names ...string) bool {
 	f.Vault.Put("a", Chunks(300, "monday"))
 	follower := f.Followers(1)[0]
+	url := strings.Replace(follower.URL(), VaultHost, host, 1)
 	resume := f.Vault.HoldAfter(6)
 	f.Peers.Get()
-	follower.Get().Await(`"saved"`)
+	follower.Start("get", url).Await(`"saved"`)
 	for _, name := range names {
 		f.Vault.Put(name, Chunks(30, "tuesday"))
 	}
@@ -22,14 +28,14 @@ func followerCatchesRelease(f *Fleet, names ...string) bool {
 	f.Peers.AwaitExit(1)
 	f.Peers.Get()
 	follower.AwaitExit(1)
-	follower.Get()
+	follower.Start("get", url)
 	f.Peers.AwaitExit(0)
 	return Until(func() bool { return follower.Count(DoneEvent) > 0 })
 }
 
 func TestMembersStayForAFollowerThatHasYetToNoticeARelease(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		if !followerCatchesRelease(f, "a") {
+		if !followerCatchesRelease(f, VaultHost, "a") {
 			f.Error("the members have left without it")
 		}
 	})
@@ -37,7 +43,7 @@ func TestMembersStayForAFollowerThatHasYetToNoticeARelease(t *testing.T) {
 
 func TestMembersStayForAFollowerThatHasYetToNoticeANewFile(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		if !followerCatchesRelease(f, "a", "b") {
+		if !followerCatchesRelease(f, VaultHost, "a", "b") {
 			f.Error("the members have left without it")
 		}
 	})
@@ -77,4 +83,19 @@ func TestAFollowerThatWantsAnotherSingleFileHoldsNobody(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMembersStayForAFollowerOfAnotherMirrorThatHasYetToNoticeARelease(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		listener, err := f.Net.Machine("mirror").Listen(":80")
+		f.Must(err)
+		mirror := &http.Server{Handler: http.HandlerFunc(f.Vault.serve)}
+		go mirror.Serve(listener)
+		f.Cleanup(func() { mirror.Close() })
+		var broken error
+		if !followerCatchesRelease(f, "mirror", "a") {
+			broken = errors.New("the members have left without it")
+		}
+		knownbug.Expect(f, "release-leaves-running-follower", broken)
+	})
 }
