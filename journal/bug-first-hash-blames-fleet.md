@@ -19,6 +19,9 @@ A hash that is merely wrong, or a forger within the declaration, gives no such e
 [Removing the misled peer's timeout](one-read-one-vote.md) had meanwhile made the first run hang, in 25 of 25 such fleets within three runs, as CI showed. Every peer was misled, and waited for the others' votes.
 A misled peer now says so in its answers, and a stalled peer fails once more than ℓ have. We first tried to fail on more than ℓ exposures, but a misled peer sees too few votes for that: 18 of 25 fleets still hung.
 
+Those peers at first exited at once. A peer that had yet to hear them was then left waiting, as CI showed once in some hundreds of runs, and as a cut of two minutes shows every time.
+They now report `failed` and stay until the others have concluded too, as after a wrong hash.
+
 **Left.** The first run still convicts honest peers, and fails. Until a hash fails, a peer sees nothing that it would not see had the file not changed. A new ETag avoids that.
 
 **Test.** `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun`. `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` shows the first run, and is expected to fail.

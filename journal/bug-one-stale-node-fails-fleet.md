@@ -6,8 +6,10 @@
 
 **Cause.** Where nobody lies, one node's failure and a stall of 30 s ended the job at any node that is on no roster.
 
-**Fix.** Such a node keeps what its last visit showed of each member. Unless more than f have failed, it waits while others are at work or too many are silent. A holder waits for its own reads.
+**Fix.** Such a node keeps what its last visit showed of each member. Unless more than f have failed, it waits while others are at work or too many are silent. A holder waits for its own reads, and counts a vacant seat as silent.
 
 **Cost.** A follower of a large fleet takes longer to report a wrong hash, since it must hear from more members. If the failed members' machines vanish first, and refuse no calls, it waits and says that they seem to be gone.
 
-**Test.** `TestOneNodeThatBlamesASoundSealFailsNoOther`.
+**Left.** stale-node-fails-in-restart, from a later tester: a follower still fails if the sound members are down for over 30 s, with ports that refuse it. It sees the same when they have all blamed the seal and exited, and it must then fail too.
+
+**Test.** `TestOneNodeThatBlamesASoundSealFailsNoOther` and `TestHoldersWaitForVacantSeatsBesideAFailedNode`. `TestAFollowerOutwaitsARestartOfAllButAStaleMember` is expected to fail.

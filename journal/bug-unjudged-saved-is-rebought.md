@@ -30,6 +30,6 @@ If the hash was wrong, only a second read can verify it, so no program avoids th
 We first withheld `saved` under the vault's own sums too. A sync of one file from `mete vault --digest` over plain HTTP would then report nothing saved until its end. That would empty the promise in plain use to excuse a rare case, so it was taken out.
 
 **Left.** If the vault withdraws a hash in mid-sync, pieces that were called saved are still read again in these cases: one of them is damaged; the ETag is only an mtime, so the file may have changed;
-the pieces have another size or kind of root now; the disk has no room for both jobs' files; or the wait is given up. That may well happen in a large fleet, where the sum takes longer than a minute. It has not been run there.
+the pieces have another size or kind of root now; the disk has no room for both jobs' files; or the wait is given up.
 
 **Test.** `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` is expected to fail.

@@ -15,6 +15,12 @@ import (
 // Each peer is stopped with part of a file. The file then changes under its ETag, and gets its first hash.
 // So all of them have signed wrong reads, which is more than any declaration allows.
 func TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun(t *testing.T) {
+	t.Parallel()
+	t.Run("together", func(t *testing.T) { misleadFleet(t, false) })
+	t.Run("with one peer late", func(t *testing.T) { misleadFleet(t, true) })
+}
+
+func misleadFleet(t *testing.T, late bool) {
 	Run(t, 4, func(f *Fleet) {
 		monday, tuesday := Chunks(400, "monday"), Chunks(400, "tuesday")
 		f.Vault.Put("", monday)
@@ -40,7 +46,12 @@ func TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun(t *testing.T) {
 		f.Vault.Put("", tuesday)
 		serve(tuesday, math.MaxInt64)
 		flags = append(flags, "--sha256", fmt.Sprintf("%x", sha256.Sum256(tuesday)))
-		f.Peers.Get(flags...)
+		if f.Peers.Get(flags...); late {
+			time.Sleep(5 * time.Second)
+			f.Net.Partition(f.Peers[:1].Names(), f.Peers[1:].Names())
+			time.Sleep(2 * time.Minute)
+			f.Net.Heal()
+		}
 		for _, p := range f.Peers {
 			if !Until(func() bool { return p.Exited() || p.Count(`"event":"(done|failed)"`) > 0 }) {
 				f.Fatalf("%s neither fails nor finishes:\n%s", p.Name, p.Output())

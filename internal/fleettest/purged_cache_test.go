@@ -82,3 +82,26 @@ func TestChecksumsThatCameBeforeTheirDataStopNoLaterRun(t *testing.T) {
 		f.Peers.AwaitDone()
 	})
 }
+
+func TestOneStaleMemberFailsNoOtherUnderTheCrashRule(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		var cache Flipper
+		cache.Set(func(_ string, from, _ int) (int, bool) { return from, true })
+		f.Vault.Config.Digest = true
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if reader, _, _ := r.BasicAuth(); reader == "p0" {
+				cache.Serve(w, r, vault)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		f.Vault.Put("", Chunks(100, "a"))
+		f.Peers.Get("--beta", "0.34")
+		f.Peers[1].Await(`"event":"(done|failed)"`)
+		var broken error
+		if f.Peers[1].Count(DoneEvent) == 0 {
+			broken = errors.New("a sound member blames the checksum")
+		}
+		knownbug.Expect(f.T, "stale-peer-fails-crash-fleet", broken)
+	})
+}

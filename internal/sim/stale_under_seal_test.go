@@ -72,3 +72,23 @@ func TestOneNodeThatBlamesASoundSealFailsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldersWaitForVacantSeatsBesideAFailedNode(t *testing.T) {
+	t.Parallel()
+	c := WithSeats(Quiet(1, job.Seal, 8, 800))
+	c.VaultRate, c.Brief, c.PieceChunks = 5, true, 2
+	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+	c.Faults = []Fault{{Kind: Kill, At: 10 * time.Second, For: 10 * time.Minute, Peers: []int{2, 3, 4, 5, 6, 7}}}
+	if r := Run(c); r.Err != nil || r.Peers[0].Fail == nil || r.Peers[1].Done == 0 {
+		t.Errorf("%v; the stale node fails with %v", r.Err, r.Peers[0].Fail)
+	}
+}
+
+func TestAFollowerOutwaitsARestartOfAllButAStaleMember(t *testing.T) {
+	t.Parallel()
+	c := followed(job.Seal, 4, 1, true)
+	c.VaultRate, c.Brief = 2, true
+	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+	c.Faults = []Fault{{Kind: Stop, At: 8 * time.Second, For: 3 * time.Minute, Peers: []int{1, 2, 3}}}
+	knownbug.Expect(t, "stale-node-fails-in-restart", Run(c).Peers[4].Fail)
+}

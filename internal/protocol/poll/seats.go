@@ -29,7 +29,7 @@ func (p *Poller) visitMember(peer int) {
 	case p.holders != nil && p.holders[peer] != "":
 		v = p.begin(step.Follower, p.holders[peer])
 	default:
-		p.heard[peer] = gone
+		p.noteSeat(peer, gone)
 		return
 	}
 	v.member, v.seat = true, peer
