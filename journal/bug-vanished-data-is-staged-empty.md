@@ -8,8 +8,9 @@ was empty. If the publisher removed the seal first, a run under `--faults crash`
 **Cause.** Each round is a new `get`, whose guards protect only a copy that is in place.
 
 **Fix.** A host remembers whether this run has found files, and a seal. It takes a job that lacks them for an upload, before it
-touches the output. `--allow-empty` and `--skip-unfit-seal` lift that.
+touches the output. `--allow-empty` and `--skip-unfit-seal` lift that. A second model tester showed that a peer which
+is launched again had forgotten (relaunched-hosts-stage-nothing), so the coordinator now passes on what more hosts have found than may lie.
 
 **Cost.** A release in mid-run that really has neither fails after 15 minutes. The same command then copies it.
 
-**Test.** `TestStageTakesNoHalfOfAnUploadForAReleaseOrForAMistake`.
+**Test.** `TestStageTakesNoHalfOfAnUploadForAReleaseOrForAMistake`, `TestAHostThatIsLaunchedAgainStillWaitsForVanishedFiles`.

@@ -143,3 +143,19 @@ func TestStageFindsAFileThatArrivedUnseen(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatIsLaunchedAgainStillWaitsForVanishedFiles(t *testing.T) {
+	f := serveOneFile(t)
+	f.vault = startVault(t, filepath.Join(f.dir, "vault"), vault.Config{}, nil)
+	t.Cleanup(f.vault.stop)
+	f.vault.holdAfter(0)
+	f.write("launcher", `shift; echo $$ >peer; exec "$@"`)
+	p := f.stage("--hosts", "127.0.0.1", "--launcher", "sh launcher")
+	p.await(t, `"event":"start"`, 1)
+	spawnProgram(t, "sh", f.dir, "mishap", "-ec", "rm vault/data; kill -9 $(cat peer)").exits(t, 0)
+	f.vault.resume()
+	p.await(t, "waiting for the upload to end", 1)
+	replaceFile(t, filepath.Join(f.dir, "vault"), "data", f.data)
+	p.exits(t, 0)
+	f.isAt("copy/data")
+}

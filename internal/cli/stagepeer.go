@@ -49,7 +49,8 @@ func stagePeerCommand() *cobra.Command {
 
 // A stagedHost is what a host remembers from round to round.
 type stagedHost struct {
-	hadJob, hadFiles, hadSeal bool
+	hadJob bool
+	found  stage.Found
 
 	mu         sync.Mutex
 	misfits    runner.Misfits
@@ -61,6 +62,7 @@ func (h *stagedHost) workOn(ctx context.Context, a stage.Assignment) stage.End {
 	if err := backoff.Sleep(ctx, a.Pause); err != nil {
 		return stage.End{Cause: stage.Failed, Reason: err.Error()}
 	}
+	h.found.Add(a.Found)
 	sentVariables(a.Env).adopt()
 	for try, since := 0, time.Now(); ; try++ {
 		attempt := stagedGet{Assignment: a, host: h}
@@ -146,7 +148,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		if s.job.Store(j); resolve.IsURL(g.seal) {
 			cfg.Source = j
 		}
-		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
+		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String(), Found: s.host.found})
 		return nil
 	})
 	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know

@@ -52,12 +52,13 @@ func (s *stagedGet) vet(j *job.Job, l resolve.Listing) error {
 	h := s.host
 	hasFiles := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Mode.IsRegular() })
 	switch {
-	case h.hadFiles && !hasFiles && !s.flags.policy.AllowEmpty:
+	case h.found.Files && !hasFiles && !s.flags.policy.AllowEmpty:
 		return fmt.Errorf("the files that this run began with are %w; if it is to be empty, give --allow-empty", source.ErrNotFound)
-	case h.hadSeal && l.Seal == nil && !s.flags.skipUnfitSeal:
+	case h.found.Seal && l.Seal == nil && !s.flags.skipUnfitSeal:
 		return fmt.Errorf("this run began under a seal, but one for the new release is %w; if there is to be none, run it again", source.ErrNotFound)
 	}
-	s.vetted, h.hadJob, h.hadFiles, h.hadSeal = true, true, hasFiles, j.Rule == job.Seal
+	s.vetted, h.hadJob = true, true
+	h.found.Add(stage.Found{Files: hasFiles, Seal: j.Rule == job.Seal})
 	return nil
 }
 

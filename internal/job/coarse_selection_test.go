@@ -25,3 +25,19 @@ func TestTheAdviceForACoarseSealFitsTheSelection(t *testing.T) {
 		t.Errorf("the advice does not help: %v", err)
 	}
 }
+
+// No --peers gives pieces of under 2 KiB.
+func TestTheAdviceForACoarseSealFitsTinyChunks(t *testing.T) {
+	refusal := func(pieceSize int) error {
+		table := int64((2048+pieceSize-1)/pieceSize) * int64(len(dataset.Hash{}))
+		j, err := New(Spec{Peers: 4, Rule: Seal, ChunkSize: 2, PieceChunks: pieceSize / 2, SealPages: make([]dataset.Hash, 1),
+			Files: []dataset.File{{Name: "a", Size: 2048, Version: "1"}, {Name: "seal", Size: table, Version: "1", Seal: true}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return j.CheckSealPieces()
+	}
+	if err := refusal(2048); err == nil || !strings.Contains(err.Error(), "--piece-size 520)") || refusal(520) != nil {
+		t.Errorf("the refusal is %v, and after its advice %v", err, refusal(520))
+	}
+}

@@ -125,9 +125,10 @@ func (j *Job) CheckSealPieces() error {
 		return fmt.Errorf("the upload has parts of %d chunks, so some peer would read %.1f shares or more; have the publisher run 'mete seal' with --peers %d, "+
 			"or add --accept-coarse-seal to pay that", largest, float64(largest)/j.Share(), j.Peers)
 	}
-	flags := fmt.Sprintf("--peers %d and no --piece-size", j.Peers)
+	fitting := max(int64(j.Share()), 1) * int64(j.ChunkSize)
+	flags := fmt.Sprintf("--peers %d and no --piece-size (or, if that was done, --piece-size %d)", j.Peers, fitting)
 	if j.TableGaps.Total() > 0 { // --peers would size the pieces for the whole tree
-		flags = fmt.Sprintf("--piece-size %d, which suits this selection", max(int64(j.Share()), 1)*int64(j.ChunkSize))
+		flags = fmt.Sprintf("--piece-size %d, which suits this selection", fitting)
 	}
 	return fmt.Errorf("the seal has pieces of %d chunks, so some peer would read %.1f shares or more; have the publisher run 'mete seal' with %s, "+
 		"or add --accept-coarse-seal to pay that", largest, float64(largest)/j.Share(), flags)

@@ -105,7 +105,7 @@ type uploading struct{ error }
 func (e uploading) Unwrap() []error { return []error{e.error, source.ErrChanged} }
 
 func lacksSummed(who string, missing []string) error {
-	return unfitChecksums{fmt.Errorf("%s lacks %d of the files in --checksums, such as %q; the copy would be incomplete", who, len(missing), missing[0])}
+	return fmt.Errorf("%s lacks %d of the files in --checksums, such as %q; the copy would be incomplete", who, len(missing), missing[0])
 }
 
 // unreached returns the names that lead to no plain file of a tree, in order. One behind a link that leaves the tree is no part of the copy.

@@ -1,17 +1,6 @@
 package resolve
 
-import (
-	"context"
-	"errors"
-)
-
-// ErrUnfitChecksums means that the operator's checksums are not those of the release that the vault has.
-var ErrUnfitChecksums = errors.New("--checksums is for another release")
-
-// unfitChecksums is an ErrUnfitChecksums that keeps its own words.
-type unfitChecksums struct{ error }
-
-func (e unfitChecksums) Unwrap() []error { return []error{e.error, ErrUnfitChecksums} }
+import "context"
 
 // ManifestRenewed reports whether the operator's seal or checksums have been replaced since the job was found. It costs what Probe does.
 func (r Resolved) ManifestRenewed(ctx context.Context) bool {

@@ -57,7 +57,7 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 		used++
 		both, agree := f.Checksum.And(given)
 		if !agree {
-			return unfitChecksums{fmt.Errorf("the checksum given for %q is not the one that the vault reports (%s); it may belong to another version", f.Name, f.Checksum.Sum())}
+			return fmt.Errorf("the checksum given for %q is not the one that the vault reports (%s); it may belong to another version", f.Name, f.Checksum.Sum())
 		}
 		f.Checksum = both
 	}

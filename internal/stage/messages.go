@@ -41,6 +41,7 @@ type Round struct {
 	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
 
 	Moved     bool              // the data has changed since an earlier round found it, so a vault with no whole release is in mid-upload
+	Found     Found             // by some honest host, since a peer that is launched again has forgotten
 	Pause     time.Duration     // before the peer looks at the vault, so that an upload can go on
 	Fallbacks map[string]string // by a peer's address in the roster: where to call if that name does not resolve
 }
@@ -79,7 +80,16 @@ type Stand struct {
 }
 
 // A Job names the version of the data that a peer has found.
-type Job struct{ ID, Description string }
+type Job struct {
+	ID, Description string
+	Found           Found
+}
+
+// Found says what a release has had in this run, and its publisher would remove before an upload.
+type Found struct{ Files, Seal bool }
+
+// Add takes in another finding.
+func (f *Found) Add(more Found) { f.Files, f.Seal = f.Files || more.Files, f.Seal || more.Seal }
 
 // An End says why a peer's work on a round is over.
 type End struct {

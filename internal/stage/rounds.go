@@ -95,7 +95,8 @@ type host struct {
 
 	round      int // the last that it was given
 	job        Job
-	hadJob     bool // in any round
+	hadJob     bool  // in any round
+	found      Found // likewise
 	digest     string
 	held, size int64
 	hold       hold
@@ -138,6 +139,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.Job != nil && current:
 		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
+		h.found.Add(h.job.Found)
 		c.noteJob(h.job.ID)
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
@@ -400,6 +402,7 @@ func (c *coordinator) draw() {
 func (c *coordinator) handOut(r Round, seated func(phase) bool) {
 	c.round, c.outdated = c.round+1, ""
 	r.Number, r.Moved = c.round, c.begun && c.splits > 0
+	r.Found = Found{c.honestlyFound(func(f Found) bool { return f.Files }), c.honestlyFound(func(f Found) bool { return f.Seal })}
 	line, present := jsonLine(r), 0
 	for _, h := range c.hosts {
 		if seated(h.phase) {
@@ -409,4 +412,14 @@ func (c *coordinator) handOut(r Round, seated func(phase) bool) {
 		}
 	}
 	c.Log.Info("starting", "hosts", present, "of", len(c.hosts), "round", c.round)
+}
+
+func (c *coordinator) honestlyFound(has func(Found) bool) bool {
+	witnesses := 0
+	for _, h := range c.hosts {
+		if has(h.found) {
+			witnesses++
+		}
+	}
+	return witnesses > c.Tolerated || witnesses > 0 && !c.MayLie
 }
