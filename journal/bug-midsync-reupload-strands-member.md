@@ -11,6 +11,10 @@ waited for the other three, which finished and stayed for it, without end.
 moved, it joins the new job as it would for a late seal, and the fleet reads those objects again. One that is done does so with a second
 copy, and exits with 1 if the bytes turn out to differ. Peers on mirrored buckets pay for a few more listings, at doubling gaps.
 
+**Kin.** The second copy goes when the run ends, so the next run bought those objects a third time (joined-upload-is-bought-again, found by a
+model tester). A note beside the output now keeps the times under which its bytes were found again. A `get` that is killed before that
+still loses those reads. They have [their own count](bug-reupload-passes-max-reads.md) for `--max-reads`.
+
 **Still open** for a follower, whose word makes no member read anything again: `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`.
 
 **Test.** `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` in internal/fleettest.

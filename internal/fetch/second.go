@@ -58,6 +58,7 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 				f.unfit = errShapeless
 			case output.Intact(ctx):
 				f.unfit = nil
+				output.NoteRetimed(j)
 			case ctx.Err() != nil:
 				return
 			default:

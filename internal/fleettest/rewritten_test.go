@@ -285,6 +285,13 @@ func TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest(t *testing.T) {
 				if sum, err := TreeSum(f.Peers[0].Out); sum != monday {
 					f.Errorf("a copy has changed after done (%v)", err)
 				}
+				s.sent.Store(0)
+				for _, p := range f.Peers[:2] {
+					s.start(p, "get", flags...)
+				}
+				if f.Peers[:2].AwaitDone(); status == 0 && s.sent.Load() > 0 {
+					f.Errorf("the next run read %d bytes again", s.sent.Load())
+				}
 			})
 		})
 	}

@@ -19,9 +19,11 @@ func (r *Replica) restate(j *job.Job, p depot.Policy) {
 		at, _ := state.Bytes(state.Job).Written(r.out) // if that is unknown, nothing is older
 		return time.Unix(0, at).Add(p.VaultAhead)
 	})
+	retimed := sync.OnceValue(r.retimed)
 	for _, f := range j.Files {
+		reread := f.Timed && retimed()[f.Name] == f.Written
 		mayBeRenamed := f.Dated && !f.Seal && p.FormerVersion != nil
-		if !mayBeRenamed && (!f.Timed || f.HiddenWrite() == 0) {
+		if !mayBeRenamed && !reread && (!f.Timed || f.HiddenWrite() == 0) {
 			continue
 		}
 		old, ok := finder()(f.Name)
@@ -30,7 +32,7 @@ func (r *Replica) restate(j *job.Job, p depot.Policy) {
 		}
 		was := r.Job.Files[old]
 		renamed := mayBeRenamed && was.Size == f.Size && was.Version != f.Version && was.Version == p.FormerVersion(f)
-		if !renamed && !notWrittenSince(recorded(), was, f) {
+		if !renamed && !(reread && was.SameByETag(f)) && !notWrittenSince(recorded(), was, f) {
 			continue
 		}
 		if files == nil {
