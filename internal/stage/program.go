@@ -50,7 +50,7 @@ var packedSelf = sync.OnceValues(func() ([]byte, error) {
 	}
 	defer self.Close()
 	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the host counts as silent meanwhile
 	if _, err = io.Copy(packer, self); err == nil {
 		err = packer.Close()
 	}
