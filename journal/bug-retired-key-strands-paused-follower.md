@@ -14,5 +14,8 @@ That was too little, as a model tester showed (follower-never-calls-new-member):
 So a follower that is alone also calls the members that only the new roster has, and moves if one answers.
 
 **Left.** With no hash, the signatures that remain may be too few. The follower then waits for members, [as a new one does](bug-new-roster-strands-last-followers.md).
+A model tester saw that in 3 runs of 6, after one rekey among four members (rekey-strands-hashless-follower). dea0d410 finishes, since it believes the retired key.
+A finished node collects only ℓ+1 done messages. Collecting more would cover a single rekey, but keeps every follower's links open for longer. That was not built.
+`TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired` is expected to fail.
 
 **Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` and `TestAFollowerThatWasAwayFindsAMemberThatOnlyTheNewRosterHas` in internal/fleettest, which failed before.

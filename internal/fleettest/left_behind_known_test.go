@@ -8,7 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"mete/internal/fleet"
 	"mete/internal/knownbug"
 	"mete/internal/source/sourcetest"
 )
@@ -118,5 +120,30 @@ func TestAFollowerFinishesThoughAMemberIsAddedOnceMostHaveLeft(t *testing.T) {
 			broken = errors.New("it waits beside a member that has the data")
 		}
 		knownbug.Expect(f, "new-roster-strands-last-followers", broken)
+	})
+}
+
+// One new key is enough if the finished follower's quorum had the old one. With three, that is sure.
+func TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(100, "a"))
+		followers := f.Followers(2)
+		away, finished := followers[0], followers[1]
+		away.Get("--faults", "byzantine", "--join", finished.Name+":7946").Await(`"event":"start"`)
+		f.Net.Pause(away.Name)
+		finished.Get(append(stay, "--faults", "byzantine", "--listen", ":7946")...)
+		f.Peers.Get("--faults", "byzantine")
+		finished.AwaitDone()
+		f.Peers.AwaitExit(0)
+		for _, p := range f.Peers[1:] {
+			f.Edit("rekey", p.Name)
+		}
+		time.Sleep(fleet.RefreshEvery + time.Second)
+		f.Net.Heal()
+		var broken error
+		if !Until(func() bool { return away.Count(DoneEvent) > 0 }) {
+			broken = errors.New("it waits beside a follower that has the data")
+		}
+		knownbug.Expect(f, "rekey-strands-hashless-follower", broken)
 	})
 }
