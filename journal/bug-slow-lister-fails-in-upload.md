@@ -13,4 +13,7 @@ the others look once more, under the same seed and roster. If they find none eit
 
 **Cost.** A host that lacks the source interrupts the others once.
 
+**Left.** Once the data has changed in a run, a missing marker is waited for without end, by the code, even if the other hosts have found it.
+They may have looked between two uploads. `TestAHostThatAloneLacksTheMarkerAfterAReleaseFails` plays that to the coordinator, and is expected to fail.
+
 **Test.** `TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease`, `TestALateHostWhoseMountPointLacksTheMarkerFails`.

@@ -2,7 +2,7 @@
 
 Model testers gathered every shortfall that the manual, the tests and the journal of dea0d410 admitted. These are the ones that they judged
 mendable, the promises that had been narrowed, and the tests that asked for less than before. A model checked each against the code and the journal.
-An open row names its marked test, which is expected to fail.
+The test of an open row is expected to fail.
 
 ## Wrong copies and wrong answers
 
@@ -35,9 +35,9 @@ An open row names its marked test, which is expected to fail.
 | power-cuts-pass-read-ceiling | Mended, but for the last window: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | idle-agent-passes-max-reads | Mended: `TestAnIdleAgentPaysNothingWhereHeadIsRefused` |
 | stacked-mount-is-refilled | Mended: `TestAnAgentWaitsForADiskThatLayOnAnotherMount` |
-| Unconfirmed web reads | Open: `TestChunksThatAwaitTheirConfirmationOutlastAStop` |
+| Unconfirmed web reads | Open, after [a fix that made a wrong copy](bug-unconfirmed-reads-are-rebought.md): `TestChunksThatAwaitTheirConfirmationOutlastAStop` |
 | wrong-command-drops-paid | Mended: `TestAJobThatComesBackHasAllThatItPaidFor` |
-| unjudged-saved-is-rebought | [Open](bug-unjudged-saved-is-rebought.md) |
+| unjudged-saved-is-rebought | [Mended for the operator's hashes](bug-unjudged-saved-is-rebought.md): `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. Open for the vault's: `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` |
 | Bad blocks in an unfinished journal | Mended: `TestABadBlockInAnUnfinishedJournalCostsNoPiece` |
 | A hook's version is pruned | Mended: `TestTheVersionOfAnEarlierAgentsHookIsNotPruned` |
 
@@ -49,12 +49,12 @@ An open row names its marked test, which is expected to fail.
 | rollback-leaver-holds-fleet, full-disk-loses-farewells | [Open](bug-rollback-leaver-holds-fleet.md) |
 | A partner that never answers | Left. A clock would strand a paused peer, and Slurm or systemd would kill a process that stayed behind |
 | An honest peer that is convicted fails | Mended: `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` |
-| early-checksums-stick | [Open](bug-early-checksums-stick.md): `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` |
+| early-checksums-stick | Mended: `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` |
 | first-hash-blames-fleet | Mended for later runs: `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun` |
 | A misled peer gives up | Mended: `TestAMisledPeerFinishesThoughMostOfItsFleetHasLeft` |
 | fast-clock-stalls-fleet, vault-outage-ages-seed | Mended for late peers: `TestLatePeersFinishInAFleetThatBeganInTime`. A whole fleet still waits, to spare the bill |
 | Callers jam `--download-limit` | Mended: `TestCallersTakeAtMostHalfOfTheDownloadLimit` |
-| Wrong part sizes | Open, with no test |
+| Wrong part sizes | Open: `TestAPeerThatWasOnceGivenWrongPartSizesJoinsItsFleet` |
 | lost-records-block-folder | Mended: `output-planted.txtar` |
 | overlay-copy-never-replaced | Still a safe stop: `TestAFolderInALowerLayerIsReplaced` |
 | tree-absent-without-exchange | [Open](bug-tree-absent-without-exchange.md): `TestATreeIsNeverAbsentOnADiskThatCannotExchangeFolders` |
@@ -64,7 +64,7 @@ An open row names its marked test, which is expected to fail.
 | Shortfall | Outcome |
 |---|---|
 | The worst of 800 peers read 21 shares, where 16 is usual | Open, and not traced |
-| many-files-pass-memory | [Open](many-files-memory.md) |
+| many-files-pass-memory | [Open](many-files-memory.md), though its regression since dea0d410 is mended |
 | Thousands of idle visits | Mended: `TestAHostKeepsOnlySoManyVisitsOpen` |
 | A `chmod` that changes no bit | [Open](bug-idle-chmod-goes-unseen.md): `TestAChmodThatChangesNoBitStandsBelowTheTop` |
 | The state folder is deleted in mid-run | Mended: `TestNothingIsSavedOrPublishedOnceTheLockIsLost` |
@@ -90,7 +90,7 @@ An open row names its marked test, which is expected to fail.
 | Test | Outcome |
 |---|---|
 | Five on leaving | Restored in internal/protocol/needs_test.go |
-| `TestAPeerThatCanOnlyDialOutFinishes`, and four weaker tests of leaving | Open |
+| `TestAPeerThatCanOnlyDialOutFinishes`, and four weaker tests of leaving | The four are restored in last_server_test.go. The first is not, as such a member [looks just like a clone](partners.md#choices) |
 | Those of `--max-reads` between jobs | Not restored, with P16. `TestAnIdleAgentPaysForItsSealOnlyOnceInManyChecks` bounds those reads |
 | The audit's `paid-once` | [Restored in part](leads-of-dea0d410/core.md) |
 | Four mocks that send `Content-Location` | One no longer does. The other three also run without it, and then allow each request one repeat, which is [the price of that guard](repeated-answers.md) |

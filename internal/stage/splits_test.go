@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/knownbug"
 )
 
@@ -141,4 +142,22 @@ func TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAHostThatAloneLacksTheMarkerAfterAReleaseFails(t *testing.T) {
+	s := newScript(t, "n[0-2]")
+	s.ready(0, 1, 2)
+	s.job("monday", 0, 1)
+	s.meetsChange(0)
+	for round := 0; round != s.c.round && !s.over; {
+		round = s.c.round
+		s.event(event.Waiting, "", 2)
+		s.job("tuesday", 0, 1)
+		s.event(event.Done, "d", 0, 1)
+	}
+	var broken error
+	if !s.c.advance(time.Now().Add(24 * time.Hour)) {
+		broken = errors.New("the run goes on")
+	}
+	knownbug.Expect(t, "markerless-host-holds-stage", broken)
 }
