@@ -10,6 +10,8 @@
 another time than it serves. So a repeated upload in mid-sync stops a `get` too. An overwrite can also begin
 after the last answer has. So where no sum checks an object, a `HEAD` now confirms each read, as for a placeholder ETag
 (`TestAnOverwriteDuringTheLastAnswerIsNotBlended`). That doubles such an object's requests, and a killed peer pays again for a read that awaited it.
+A store that refuses `HEAD` goes without (`TestAStoreWithOddAnswersToHeadNeedsNoSums`). Through a presigned URL whose
+mock server also ignored `If-None-Match`, confirming cost 8 more chunks in 900.
 
 A model tester got past that with a listing that lagged (lagging-listing-excuses-overwrite). A peer that is served two
 times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). A peer whose first

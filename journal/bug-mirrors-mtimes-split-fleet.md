@@ -18,19 +18,21 @@ mid-sync](bug-early-checksums-stick.md) caused four new bugs.
 
 **Fix.** A job's name keeps its ETags until they leave every peer waiting. A stalled `get` finds that by one circle of visits: more than f
 members are in its job, more than f hang up on it, and it has met a job that differs only in its files' versions. It then moves, with all
-that it has saved, to a job whose name has no versions. Any stalled node that meets that job follows. Each read is still
+that it has saved, to a job whose name has no versions. Any stalled or finished node that meets that job follows. Each read is still
 held to its own mirror's ETag, and the hashes judge every byte.
 
-A model tester found three regressions in the first form of this, which are mended:
+A model tester found four regressions in the first forms of this, which are mended:
 
 - **united-copy-spreads-old-bytes.** A member whose mirror had moved on took the old bytes from the fleet, and recorded them under its new ETag. A later
   sync with no hash spread them to every peer. Such a copy is now marked, and so is each that inherits from it. Its files pass on only to a job that
-  has their hashes (`TestAUnitedCopyIsNotBelievedWithoutItsHash`), so to leave those out costs one more copy.
+  has their hashes (`TestAUnitedCopyIsNotBelievedWithoutItsHash`), so to leave those out costs one more copy, however many releases later.
 - **united-minority-never-rejoins.** A rerun began in the united job, though the mirrors had come to agree and the rest had left it. Every run now
   begins in the ordinary job. A peer that finished this data in the united one returns there once it meets a member with other versions
   (`TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree`).
 - **last-nights-union-strands-peer.** An early peer took last night's united job for its own, since only sizes described it. The hashes now do too
   (`TestAJobIsUnitedOnlyWithItsOwnHashes`).
+- **wiped-peer-holds-united-fleet.** A wiped peer finished in the ordinary job, and so never followed the rest (`TestAWipedPeerHoldsNoUnitedFleet` plays that night, but
+  only the tester's script on real processes failed without the fix).
 
 It needs `--faults crash`, since liars could force the move, and a lagging mirror's readers would be convicted.
 

@@ -111,3 +111,25 @@ func TestAnOverwriteDuringTheLastAnswerIsNotBlended(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreWithOddAnswersToHeadNeedsNoSums(t *testing.T) {
+	t.Parallel()
+	for _, oddity := range []string{"denied", "rounded up"} {
+		t.Run(oddity, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s := newGateway(f)
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if r.Method != http.MethodHead || r.URL.Path != "/vault/a" {
+						return false
+					} else if oddity == "denied" {
+						w.WriteHeader(http.StatusForbidden)
+					} else {
+						s.serveFile(w, r, s.uploaded, time.Unix(900_000_011, 0))
+					}
+					return true
+				})
+				s.start(f.Peers[0], "get", "--skip-weak-checksums").AwaitExit(0)
+			})
+		})
+	}
+}

@@ -98,3 +98,16 @@ func TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree(t *testing.T) {
 		}
 	})
 }
+
+func TestAWipedPeerHoldsNoUnitedFleet(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		serveTwoMirrors(f, data, data, 800_000_000)
+		for range 2 {
+			getFromMirrors(f.Peers, data)
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
+			f.Peers[0].Out += "-new"
+		}
+	})
+}

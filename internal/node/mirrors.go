@@ -1,10 +1,10 @@
 package node
 
-// ShouldUnite reports whether this node can finish only in the job that leaves out its files' versions:
+// ShouldUnite reports whether this node can finish, or leave, only in the job that leaves out its files' versions:
 // those have split the fleet so that no part can finish, or others have found that and moved on.
 func (n *Node) ShouldUnite() bool {
 	s := n.Status()
-	if !s.Deserted && !s.Split || n.job.AnyVersion {
+	if !s.Deserted && !s.Split && !s.Complete || n.job.AnyVersion {
 		return false
 	}
 	for about := range n.mirrored.Range {

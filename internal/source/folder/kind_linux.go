@@ -33,7 +33,7 @@ func timekeepingOf(magic uint32, mounted func() volume) timekeeping {
 		switch v := mounted(); {
 		case slices.Contains(wholeFileSystems, strings.TrimPrefix(v.Kind, "fuse.")), slices.Contains(strings.Split(v.Options, ","), "serverino"):
 			return unsureTimes
-		case v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && !strings.HasPrefix(v.Source, "/dev/"): // it shows another folder, as bindfs does
+		case v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && (!strings.HasPrefix(v.Source, "/dev/") || strings.HasPrefix(v.Source, "/dev/shm/")): // it shows another folder, as bindfs does
 			return madeUpTimes
 		}
 		return unsureInodes

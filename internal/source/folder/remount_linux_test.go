@@ -31,6 +31,7 @@ func TestAVersionRestsOnlyOnWhatItsMountKeeps(t *testing.T) {
 		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.sshfs"}, false, false},
 		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse", Source: "/dev/fuse"}, false, false},
 		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse", Source: "/data"}, true, false},
+		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse", Source: "/dev/shm/data"}, true, false},
 		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.glusterfs"}, true, true},
 		{unix.SMB2_SUPER_MAGIC, volume{Options: "rw,serverino"}, true, true},
 		{unix.SMB2_SUPER_MAGIC, volume{Options: "rw,noserverino"}, false, false},

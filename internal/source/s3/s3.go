@@ -255,7 +255,7 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 	}
 	answer := &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}
 	if rest.OnlyTimeGuards(f) {
-		answer.Immutable, answer.Confirm = false, func(ctx context.Context) error { return s.confirmNotRewritten(ctx, f) }
+		answer.Immutable, answer.Confirm = false, func(ctx context.Context) error { return s.confirmNotRewritten(ctx, f, rest.LastModified(h)) }
 	}
 	return answer, nil
 }

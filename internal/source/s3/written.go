@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,7 @@ func (s *Bucket) askTimes(ctx context.Context, files []dataset.File, described m
 	var differed atomic.Bool
 	ask := func(ctx context.Context, n int) error {
 		object, err := s.headObject(ctx, files[n], "")
-		if backend.Denied(err) { // as it may be for an object that this peer never reads
+		if refusesHead(err) {
 			return nil
 		} else if err != nil {
 			return backend.Unserved(files[n].Name, err)
@@ -102,10 +103,19 @@ func (s *Bucket) checkListedTime(ctx context.Context, f dataset.File, moved erro
 }
 
 // confirmNotRewritten follows a read, since a gateway's file may be overwritten while it is being sent.
-func (s *Bucket) confirmNotRewritten(ctx context.Context, f dataset.File) error {
+func (s *Bucket) confirmNotRewritten(ctx context.Context, f dataset.File, served time.Time) error {
 	object, err := s.headObject(ctx, f, "")
-	if err != nil {
+	if refusesHead(err) {
+		return nil
+	} else if err != nil {
 		return backend.Vanished(err)
+	} else if now := aws.ToTime(object.LastModified); now.Sub(served).Abs() > time.Second {
+		return s.naming(s.keyOf(f), rest.CheckNotRewritten(f, now))
 	}
-	return s.naming(s.keyOf(f), s.checkNotRewritten(ctx, f, aws.ToTime(object.LastModified), true))
+	return nil
+}
+
+// refusesHead reports whether a store will not say when an object was written, except with its bytes.
+func refusesHead(err error) bool {
+	return backend.Fatal(err) && !backend.Absent(err) || backend.RefusedWith(err, http.StatusNotImplemented)
 }
