@@ -29,6 +29,8 @@ func (v *curtVault) With(source.StatOptions) source.Source { return v }
 
 func (v *curtVault) Ahead() time.Duration { return 0 }
 
+func (v *curtVault) Traits() source.Traits { return source.Traits{} }
+
 func (v *curtVault) List(context.Context) (source.Listing, error) {
 	l, _ := v.now()
 	return l, nil
