@@ -8,5 +8,8 @@
 
 **Fix.** At a start, a link that is older than the history is no rollback if the lock's file was also made anew since that was written.
 The link's age alone would not do, as an operator may keep an old link and move it into place.
+At first this went by change times, so a `chown -R` undid such a rollback (chown-undoes-stopped-rollback, found by a model tester). It now goes by times of birth.
+
+**Limit.** On a disk that keeps none, or after a restore that writes into the existing files or skips them, the agent still reports a rollback, and says how to end it.
 
 **Tests.** `TestAnUnpackedBackupWithNoHistoryIsNoRollback` and `TestAnOldLinkThatIsMovedIntoPlaceIsARollback`.

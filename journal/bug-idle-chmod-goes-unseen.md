@@ -19,4 +19,6 @@ its file, the copy's opens too.
 **Left.** The last three leave the very same inode, so no program can tell them apart. The manual promises that the copy follows a
 source that widens a mode, and a backup is plainer use than such a `chmod`. So that build was dropped.
 
+On the top folder, a rollback misses such a `chmod` if a file is added there before the agent's next look.
+
 **Test.** `TestAChmodThatChangesNoBitStandsBelowTheTop` is expected to fail.

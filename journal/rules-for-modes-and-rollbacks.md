@@ -28,7 +28,16 @@ and three more had a standing copy follow the source. Each pass of the testers f
 | rollback-closes-good-version | A hook's file made the source's closing of the top pass for the operator's | That doubt keeps a thing closed, but closes nothing that is open |
 | rollback-changes-users-links | The `chmod` went through a user's hard link | Such a file first gets an inode of its own |
 | second-rollback-reopens-file | The version in between lacked the file | The rejected version is the model for such names |
-| closing-bad-version-closes-good | The operator shut the bad version just after the turn | If its top has had a `chmod` since, no later change to it counts |
+| closing-bad-version-closes-good | The operator shut the bad version just after the turn | If its top has had a `chmod` since, the note stands for that |
 | rollback-locks-out-both-groups | A prune moved a file's change time, so it seemed to have been changed later | A time before the last prune does not count |
+
+The same tester then found that three of those fixes, and the first form, each opened something. Where the disk cannot tell, they now keep it closed.
+
+| Find | Fix | Test |
+|---|---|---|
+| shutting-bad-version-reopens-secret | A late `chmod` is excused only on the top, which has a note | A row of the same |
+| added-file-hides-operators-chmod | The note remembers a `chmod` of the top that the agent has seen | A row of the same |
+| rollback-makes-files-writable | A read-only file is never presumed to have been shared | `TestAWriteProtectionOutlastsARollback` |
+| rollback-drops-later-denial | An entry with an access list of its own is intersected | `TestTakingOtherUsersKeepsADenial` |
 
 **Cost.** Each switch looks at every name once more, in both versions.

@@ -22,7 +22,12 @@ func (s *versions) noteAccess(seen disk.Info) disk.Info {
 	info, err := disk.OS.Stat(top)
 	if err != nil || info == seen {
 		return seen
-	} else if allowed, known := store.AllowedAtTop(top); !known || accessNote.Write(s.locked(), allowed) != nil {
+	}
+	allowed, known := store.AllowedAtTop(top)
+	if noted, _ := accessNote.Read(s.locked()); noted.Chmodded == info.ID && noted.Changed >= info.Born {
+		allowed.Chmodded = info.ID
+	}
+	if !known || accessNote.Write(s.locked(), allowed) != nil {
 		return seen
 	}
 	return info
@@ -43,9 +48,8 @@ func (s *versions) closeAsLast(v version) error {
 	folder, _ := disk.OS.Stat(s.pin.Target)
 	link, _ := disk.OS.Stat(filepath.Join(filepath.Dir(s.pin.Name), Current))
 	like := store.Closing{Models: []string{s.path(last)}, Pruned: min(folder.Modified, link.Modified-1)}
-	if top, _ := disk.OS.Stat(filepath.Join(s.pin.Target, last.String())); s.current() == v && top.Changed > link.Changed && top.Changed != top.Modified {
-		like.Left = link.Changed
-	}
+	top, _ := disk.OS.Stat(filepath.Join(s.pin.Target, last.String()))
+	like.Shut = s.current() == v && top.Changed > link.Changed && top.Changed != top.Modified
 	if chosen := s.chosen(); chosen != last && chosen != v && chosen != (version{}) { // for the names that the last one lacks
 		like.Models = append(like.Models, s.path(chosen))
 	}

@@ -64,12 +64,13 @@ func (s *versions) recallRollback(all []version) {
 }
 
 // unpackedOverHistory reports whether a link that was made at some time has come from a backup that has no history.
-// An operator may have moved an old link into place, but only a restore also makes the lock's file anew.
+// An operator may have moved an old link into place, but only such a restore also brings back the lock's file and not the history.
 func (s *versions) unpackedOverHistory(made int64) bool {
 	dir := state.Dir(s.pin.Name)
 	lock, _ := disk.OS.Stat(state.LockFile.In(dir))
 	history, err := disk.OS.Stat(state.Shown.In(dir))
-	return err == nil && made < history.Modified && lock.Changed >= history.Changed
+	restored := func(file disk.Info) bool { return file.Born > file.Modified }
+	return err == nil && made < history.Modified && restored(lock) && !restored(history) && lock.Born >= history.Changed
 }
 
 // repeatsRejected reports whether v, which holds this release, is the one that the operator has turned away from.

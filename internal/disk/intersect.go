@@ -26,8 +26,13 @@ func (a Access) SameUsers(b Access) bool {
 }
 
 // WithUsersOf returns a with the owner, group and access lists of b, and what the modes of both allow.
+// If a has a list that b lacks, only the owner changes, as that list may shut somebody out.
 func (a Access) WithUsersOf(b Access) Access {
-	if a.Owner, a.DefaultACL = b.Owner, b.DefaultACL; !a.SameUsers(b) {
+	own := func(list, other string) bool { return list != "" && list != other }
+	if a.Owner = b.Owner; own(BeyondMode(a.ACL), BeyondMode(b.ACL)) || own(a.DefaultACL, b.DefaultACL) {
+		return a
+	}
+	if a.DefaultACL = b.DefaultACL; !a.SameUsers(b) {
 		a.Group, a.ACL = b.Group, b.ACL
 		if a.Perm &= b.Perm | ^fs.FileMode(0o077); a.ACL != "" && a.Perm&0o070 == 0 { // Linux then ignores the list
 			a.Perm &^= 0o007

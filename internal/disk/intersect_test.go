@@ -60,3 +60,13 @@ func TestAnIntersectionShutsOutOnlyTheUserWhomOneSideNames(t *testing.T) {
 		t.Errorf("they give %#v and %#v", one, other)
 	}
 }
+
+func TestTakingOtherUsersKeepsADenial(t *testing.T) {
+	t.Parallel()
+	open := Access{Perm: 0o644}
+	denying := open
+	denying.ACL = open.encode(map[grantee]fs.FileMode{open.owningGroup(): 4, {tagNamedUser, 1}: 0})
+	if got := denying.WithUsersOf(open); got != denying {
+		t.Errorf("it became %+v", got)
+	}
+}

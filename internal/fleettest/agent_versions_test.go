@@ -241,3 +241,12 @@ func TestAReleaseThatChangesOnlyHashesWaitsForTheHours(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgentWithNoHookWarnsOfStrayFiles(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.again(func() { k.Must(os.WriteFile(filepath.Join(k.link(), "stray"), nil, 0o644)) })
+		if k.Count("no part of the dataset") != 1 {
+			k.Errorf("it said:\n%s", k.Process.Output())
+		}
+	})
+}

@@ -75,7 +75,13 @@ func TestAnOldLinkThatIsMovedIntoPlaceIsARollback(t *testing.T) {
 		k.Must(exec.Command("cp", "-a", k.link(), k.link()+".good").Run())
 		k.awaitDiskTick()
 		k.release("B")
-		if k.again(func() { k.Must(os.Rename(k.link()+".good", k.link())) }); k.shown() != "A" {
+		k.again(func() {
+			k.Must(os.Rename(k.link()+".good", k.link()))
+			for _, name := range []state.Name{state.Shown, state.LockFile} { // as a container's entry point might
+				k.Must(os.Chown(name.In(state.Dir(filepath.Join(k.Out, "versions"))), os.Geteuid(), -1))
+			}
+		})
+		if k.shown() != "A" {
 			k.Error("the rollback was undone")
 		}
 	})
@@ -116,6 +122,31 @@ func TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid(t *testing.T) {
 			})
 			return k.link(), true
 		},
+		"all of the bad version is shut after the turn": func(k keeper) (string, bool) {
+			k.release("B")
+			chmod(k, filepath.Join(k.link(), "db"), 0o600)
+			k.again(func() {
+				k.turnTo("A")
+				k.awaitDiskTick()
+				folders, _ := k.kept()
+				chmod(k, folders[1], 0o700)
+				chmod(k, filepath.Join(folders[1], "db"), 0o600)
+			})
+			return filepath.Join(k.link(), "db"), false
+		},
+		"a file is added to a top that both have closed": func(k keeper) (string, bool) {
+			k.again(func() {
+				chmod(k, filepath.Join(k.Dir, DataName), 0o700)
+				k.put("db", "B", 0o644)
+			})
+			k.awaitDiskTick()
+			k.again(func() { chmod(k, k.link(), 0o700) })
+			k.again(func() {
+				k.Must(os.WriteFile(filepath.Join(k.link(), "index"), nil, 0o644))
+				k.turnTo("A")
+			})
+			return k.link(), false
+		},
 		"the user has a link to the older file": func(k keeper) (string, bool) {
 			k.Must(os.Link(filepath.Join(k.link(), "db"), filepath.Join(k.Dir, "mine")))
 			k.release("B")
@@ -153,6 +184,17 @@ func TestARollbackClosesNoMoreAndNoLessThanTheOperatorDid(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteProtectionOutlastsARollback(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o664))
+		k.release("B")
+		k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o444))
+		if k.again(func() { k.turnTo("A") }); k.modeOf("db")&0o022 != 0 {
+			k.Errorf("it has mode %v", k.modeOf("db"))
+		}
+	})
 }
 
 func TestAPruneIsNotTakenForAChangeOfGroup(t *testing.T) {

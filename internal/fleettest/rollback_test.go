@@ -212,6 +212,9 @@ func TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted(t *testi
 }
 
 func TestAnUnpackedBackupWithNoHistoryIsNoRollback(t *testing.T) {
+	if dir, _ := disk.OS.Stat(t.TempDir()); dir.Born == 0 {
+		t.Skip("this disk does not say when a file was made")
+	}
 	runKeeper(t, nil, func(k keeper) {
 		backup := filepath.Join(k.Dir, "backup.tar")
 		k.Stop()

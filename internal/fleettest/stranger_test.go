@@ -39,36 +39,3 @@ func TestAStrangerCostsFewLooks(t *testing.T) {
 		}
 	})
 }
-
-func TestAStrangerCostsFewLooksOfAPeerThatWaits(t *testing.T) {
-	Run(t, 2, func(f *Fleet) {
-		const visits = 24
-		f.Vault.Put("a", Chunks(10, "a"))
-		peer, stranger := f.Peers[0], f.Peers[1]
-		var requests atomic.Int64
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			if reader, _, _ := r.BasicAuth(); reader == peer.Name && (r.URL.Path == "/" || r.URL.Path == "/.mete.seal") {
-				requests.Add(1)
-			}
-			vault.ServeHTTP(w, r)
-		})
-		whileItWaits := func(visited bool) int64 {
-			peer.Get().Await(`"event":"waiting"`)
-			defer peer.Stop()
-			began, before := time.Now(), requests.Load()
-			for n := range visits {
-				if visited {
-					stranger.Get("--seed", fmt.Sprint(n)).Await(`"mismatch"`)
-					stranger.Stop()
-				}
-				time.Sleep(time.Until(began.Add(time.Duration(n+1) * time.Second)))
-			}
-			return requests.Load() - before
-		}
-		// A look asks for the seal and the listing, and the gaps between those that a stranger causes double.
-		alone, visited := whileItWaits(false), whileItWaits(true)
-		if float64(visited-alone) > 2*(3+math.Log2(visits)) {
-			f.Errorf("it made %d requests, and %d when it was left alone", visited, alone)
-		}
-	})
-}

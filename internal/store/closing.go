@@ -16,11 +16,13 @@ type Allowed struct {
 	disk.Access
 	Folder  bool
 	Changed int64 // its change time
+	// Chmodded is the ID of a top folder whose last change was a chmod of the operator's. A new file there would hide that.
+	Chmodded uint64
 }
 
 func (e standingEntry) allowed() Allowed {
 	e.Perm |= e.owed
-	return Allowed{e.Access, e.info.Type.IsDir(), e.info.Changed}
+	return Allowed{Access: e.Access, Folder: e.info.Type.IsDir(), Changed: e.info.Changed}
 }
 
 // AllowedAtTop is for a copy's top folder, or its single file.
@@ -30,7 +32,11 @@ func AllowedAtTop(out string) (Allowed, bool) {
 		return Allowed{}, false
 	}
 	e, found := c.find(c.fs, "")
-	return e.allowed(), found
+	top := e.allowed()
+	if e.owed == 0 && e.info.Changed != e.info.Modified && c.owing().names("") {
+		top.Chmodded = e.info.ID
+	}
+	return top, found
 }
 
 // A Closing says what a copy is to be closed like.
@@ -39,8 +45,8 @@ type Closing struct {
 	Top    *Allowed // stands for the top of the first, if that is gone or shut
 	// Pruned is a time up to which a file's change time may be only that of mete's removing another name.
 	Pruned int64
-	// Left, if not 0, is when the first model went out of use. The operator has shut it since, so no later change to it counts.
-	Left int64
+	// Shut means that the top of the first model has had a chmod since it went out of use.
+	Shut bool
 }
 
 // Apply closes a finished copy wherever the operator has closed the models, which may be of other releases.
@@ -74,8 +80,10 @@ func (like Closing) closed(fsys disk.FS, name string, e standingEntry, models []
 	for _, model := range models {
 		if other, known := model.find(fsys, name); known && other.info == e.info {
 			return e
-		} else if known && (like.Left == 0 || other.info.Changed <= like.Left) {
-			other.owed |= model.owing().seemsWithheld(name, other, e)
+		} else if known && !(like.Shut && name == "") {
+			if like.Top == nil || like.Top.Chmodded != other.info.ID {
+				other.owed |= model.owing().seemsWithheld(name, other, e)
+			}
 			return like.narrowed(e, other.allowed())
 		} else if name == "" && like.Top != nil {
 			return like.narrowed(e, *like.Top)
@@ -87,7 +95,7 @@ func (like Closing) closed(fsys disk.FS, name string, e standingEntry, models []
 // seemsWithheld returns the bits that the source withheld from a model, though it has been touched since, if
 // they are all that it lacks of e. That doubt is reason to keep a thing closed, but not to close one that is open.
 func (r *receipt) seemsWithheld(name string, model, e standingEntry) fs.FileMode {
-	bits := r.entry(name).Withheld.Bits
+	bits := r.entry(name).Withheld.Bits &^ disk.AllWrite
 	onlyAddedTo := model.info.Type.IsDir() && model.info.Changed == model.info.Modified
 	if name == "" && !onlyAddedTo || model.Perm&bits != 0 || (e.Perm|e.owed)&0o055&^(model.Perm|bits) != 0 {
 		return 0
@@ -100,9 +108,6 @@ func (like Closing) narrowed(e standingEntry, other Allowed) standingEntry {
 	most := other.Succeeding(other.Folder, e.info.Type.IsDir())
 	if most.Perm&disk.OwnerExec == 0 { // it was no program
 		most.Perm |= most.Perm & disk.AllRead >> 2
-	}
-	if !other.Folder && most.Perm&disk.AllWrite == 0 { // versions may have shared it
-		most.Perm |= most.Perm & disk.AllRead >> 1
 	}
 	if other.Changed > e.info.Changed || e.info.Type == 0 && e.info.Changed <= like.Pruned {
 		e.Access = e.Access.WithUsersOf(most)

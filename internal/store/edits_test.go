@@ -91,3 +91,13 @@ func TestAFileThatMayHaveBeenEditedIsNotRepairedInPlace(t *testing.T) {
 	refused(t, s.WritePiece(j.piece(0), j.data(0)), "may have been edited")
 	equal(t, "untouched", string(at.read()["big"]) == edited, true)
 }
+
+func TestASingleFileOpensWithItsSourceThoughItHadToBeHashed(t *testing.T) {
+	t.Parallel()
+	at, mem := inMemory(t)
+	mem.SetQuirks(memfs.Quirks{HidesWrites: true})
+	at.finish(newJob("1", dataset.File{Size: 10, Mode: 0o600}))
+	must(t, store.Reclaim(mem, at.out, func(string) bool { return true }))
+	at.finish(newJob("2", dataset.File{Size: 10, Mode: 0o644}))
+	equal(t, "its mode", at.stat("").Perm, 0o644)
+}
