@@ -93,6 +93,7 @@ func (l *heldLock) Close() error {
 		l.stopRenewing()
 		_ = l.FS.Remove(l.Path(l.claim)) // or else it lapses
 	}
+	_ = syscall.Flock(int(disk.LockFile(l.file).Fd()), syscall.LOCK_UN) // a child that is being started has the file open too
 	return l.file.Close()
 }
 
@@ -164,6 +165,7 @@ func (n Name) Locked(out string) bool {
 		return false
 	}
 	defer lock.Close()
+	defer syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) // see heldLock.Close
 	return errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
