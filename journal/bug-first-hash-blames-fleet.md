@@ -20,7 +20,7 @@ A hash that is merely wrong, or a forger within the declaration, gives no such e
 A misled peer now says so in its answers, and a stalled peer fails once more than ℓ have. We first tried to fail on more than ℓ exposures, but a misled peer sees too few votes for that: 18 of 25 fleets still hung.
 
 Those peers at first exited at once. A peer that had yet to hear them was then left waiting, as CI showed once in some hundreds of runs, and as a cut of two minutes shows every time.
-They now report `failed` and stay until the others have concluded too, as after a wrong hash.
+They now report `failed` and stay until the others have concluded too, as after a wrong hash. And a peer counts them before it repeats its own opposed reads, which had taken it 40 s each.
 
 **Left.** The first run still convicts honest peers, and fails. Until a hash fails, a peer sees nothing that it would not see had the file not changed. A new ETag avoids that.
 

@@ -15,6 +15,8 @@ Of 90 drawn fleets of `get`s, 9 did not finish within ten runs. Now all 90 finis
 **Cost.** A hash that is simply wrong can cost a failed run's bill eight times, where reruns were free. `--max-reads` covers them all.
 
 **Left.** A purge after the eighth failure still needs a new `--seed`. The rerun sees just what it sees under a wrong hash, so any bound on that bill has such a limit.
+A model tester found that a node which was away at the verdict keeps the old votes. It can then fail, or make others fail, with a false word of too many liars, for one or two more runs. To mend that, the number of the try would have to be signed.
+Such a follower at first waited for ever for bytes with the old roots. It now asks for the endorsed list, which contradicts them, and its next run finishes (`TestAFollowerThatKeptTheVotesOfAFailedRunDoesNotWaitForTheirBytes`).
 One drawn fleet of agents in 134 left a peer failing beside four that had finished. It had failed 12 times, so this limit is the likely cause; it was not traced.
 
 **Test.** `TestTheSameCommandFinishesOnceASharedCacheIsPurged`. `TestTheSameCommandFinishesIfASharedCacheIsPurgedLate` is expected to fail, and also shows the bound and the way on.

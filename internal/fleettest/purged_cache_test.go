@@ -105,3 +105,31 @@ func TestOneStaleMemberFailsNoOtherUnderTheCrashRule(t *testing.T) {
 		knownbug.Expect(f.T, "stale-peer-fails-crash-fleet", broken)
 	})
 }
+
+func TestAFollowerThatKeptTheVotesOfAFailedRunDoesNotWaitForTheirBytes(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		const every = 6 * ChunkSize
+		var cache Flipper
+		cache.Set(func(_ string, from, _ int) (int, bool) { return (from + every - 1) / every * every, true })
+		f.Vault.Config.Digest, f.Vault.Config.Rate = true, 100
+		f.Vault.Intercept(cache.Serve)
+		f.Vault.Put("", Chunks(400, "a"))
+		follower, flags := f.Followers(1)[0], append(amongLiars, "--linger", "1h")
+		all := append(Peers{follower}, f.Peers...)
+		all.Get(flags...)
+		f.Peers.Await(`"event":"failed"`)
+		for _, p := range all {
+			p.Stop()
+		}
+		cache.Set(nil)
+		f.Peers.Get(flags...)
+		f.Peers.AwaitDone()
+		follower.Get(flags...)
+		if !Until(func() bool { return follower.Exited() || follower.Count(`"event":"(done|failed)"`) > 0 }) {
+			f.Fatalf("the follower neither fails nor finishes:\n%s", follower.Output())
+		}
+		follower.Stop()
+		follower.Get(flags...)
+		follower.AwaitDone()
+	})
+}
