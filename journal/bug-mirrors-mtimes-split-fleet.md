@@ -31,8 +31,7 @@ A model tester found four regressions in the first forms of this, which are mend
   (`TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree`).
 - **last-nights-union-strands-peer.** An early peer took last night's united job for its own, since only sizes described it. The hashes now do too
   (`TestAJobIsUnitedOnlyWithItsOwnHashes`).
-- **wiped-peer-holds-united-fleet.** A wiped peer finished in the ordinary job, and so never followed the rest (`TestAWipedPeerHoldsNoUnitedFleet` plays that night, but
-  only the tester's script on real processes failed without the fix).
+- **wiped-peer-holds-united-fleet.** A wiped peer finished in the ordinary job, and so never followed the rest (`TestAWipedPeerHoldsNoUnitedFleet`).
 
 It needs `--faults crash`, since liars could force the move, and a lagging mirror's readers would be convicted.
 

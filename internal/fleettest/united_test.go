@@ -103,11 +103,13 @@ func TestAWipedPeerHoldsNoUnitedFleet(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		data := Chunks(60, "ref")
 		serveTwoMirrors(f, data, data, 800_000_000)
-		for range 2 {
-			getFromMirrors(f.Peers, data)
-			f.Peers.AwaitDone()
-			f.Peers.AwaitExit(0)
-			f.Peers[0].Out += "-new"
+		getFromMirrors(f.Peers, data)
+		f.Peers.AwaitExit(0)
+		f.Peers[0].Out += "-new"
+		for _, readers := range []Peers{{f.Peers[0], f.Peers[2]}, {f.Peers[1], f.Peers[3]}} {
+			getFromMirrors(readers, data)
+			readers.AwaitDone()
 		}
+		f.Peers.AwaitExit(0)
 	})
 }
