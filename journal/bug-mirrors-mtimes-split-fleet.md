@@ -26,6 +26,7 @@ A model tester found four regressions in the first forms of this, which are mend
 - **united-copy-spreads-old-bytes.** A member whose mirror had moved on took the old bytes from the fleet, and recorded them under its new ETag. A later
   sync with no hash spread them to every peer. Such a copy is now marked, and so is each that inherits from it. Its files pass on only to a job that
   has their hashes (`TestAUnitedCopyIsNotBelievedWithoutItsHash`), so to leave those out costs one more copy, however many releases later.
+  That is the open bug united-copy-is-rebought (`TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads`).
 - **united-minority-never-rejoins.** A rerun began in the united job, though the mirrors had come to agree and the rest had left it. Every run now
   begins in the ordinary job. A peer that finished this data in the united one returns there once it meets a member with other versions
   (`TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree`).

@@ -50,3 +50,31 @@ func TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
 		knownbug.Expect(f.T, "seal-reopens-closed-folder", broken)
 	})
 }
+
+func TestOneSmallObjectMayBeListedWithAnotherTime(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, data := newSite(f, asS3), Chunks(1, "a")
+		s.put("a", data)
+		for n := range 20 {
+			s.put(fmt.Sprint("larger", n), Chunks(2, fmt.Sprint(n)))
+		}
+		s.serveLater(data)
+		knownbug.Expect(f.T, "unsampled-time-is-refused", refusalOf(s.start(f.Peers[0], "get", "--skip-weak-checksums"), "written again"))
+	})
+}
+
+func TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		serveTwoMirrors(f, data, data, 800_000_000)
+		getFromMirrors(f.Peers, data)
+		f.Peers.AwaitExit(0)
+		s, p := serveTwoMirrors(f, data, data, 800_000_000), f.Peers[0]
+		p.Start("get", "http://"+p.Name+":x@"+VaultHost+"/ref", "--trust-mtime", "--beta=0.3").Await(DoneEvent + `|"waiting"`)
+		var broken error
+		if s.sent.Load() > 0 {
+			broken = errors.New("it reads its unchanged file again")
+		}
+		knownbug.Expect(f.T, "united-copy-is-rebought", broken)
+	})
+}
