@@ -1,4 +1,4 @@
-# A backup with no history passed for a rollback
+# A backup with no history passed for a rollback (narrowed, and open)
 
 **Found by** a model tester, on agents, from reading the code.
 

@@ -1,4 +1,4 @@
-# A `chmod` was lost if its version was rolled back from and deleted
+# A `chmod` was lost if its version was rolled back from and deleted (narrowed, and open)
 
 **Found by** a model tester, on agents.
 
