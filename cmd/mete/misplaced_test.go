@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mete/internal/vault"
@@ -33,21 +34,28 @@ func TestAMistypedGetLeavesNothingInTheWayOfAMove(t *testing.T) {
 	}
 }
 
+// startWithoutList starts an agent with two datasets, of which the first gives a flag a file that is not there.
+func (f oneFile) startWithoutList(flag string) *process {
+	f.write("mete.toml", fmt.Sprintf("[dataset.a]\nurl = './vault/'\nout = 'a'\n%s = 'list'\n[dataset.b]\nurl = './vault/'\nout = 'b'\n", flag))
+	p := f.start("agent", "agent", "--config", "mete.toml", "--every=50ms", "--settle=0s")
+	p.await(f, "this dataset cannot be synced", 1)
+	return p
+}
+
 func TestADatasetStartsOnceItsMissingListHasCome(t *testing.T) {
-	t.Parallel()
-	for _, flag := range []string{"checksums", "files-from"} {
-		t.Run(flag, func(t *testing.T) {
-			f := serveOneFile(t)
-			f.write("mete.toml", fmt.Sprintf("[dataset.a]\nurl = './vault/'\nout = 'a'\n%s = 'list'\n[dataset.b]\nurl = './vault/'\nout = 'b'\n", flag))
-			p := f.start("agent", "agent", "--config", "mete.toml", "--every=50ms", "--settle=0s")
-			p.await(t, "this dataset cannot be synced", 1)
-			list := "data\n"
-			if flag == "checksums" {
-				list = fmt.Sprintf("%x  data\n", sha256.Sum256(f.data))
-			}
-			replaceFile(t, f.dir, "list", []byte(list))
-			p.await(t, `"switched"`, 2)
-			f.isAt("a/current/data")
-		})
-	}
+	f := serveOneFile(t)
+	p := f.startWithoutList("checksums")
+	f.write("list", "")
+	p.await(t, "it has no checksums", 1)
+	replaceFile(t, f.dir, "list", fmt.Appendf(nil, "%x  data\n", sha256.Sum256(f.data)))
+	p.await(t, `"switched"`, 2)
+	f.isAt("a/current/data")
+}
+
+func TestADatasetTakesNoListOfFilesThatMayBeHalfWritten(t *testing.T) {
+	const failure = "this dataset cannot be synced"
+	f := serveOneFile(t)
+	p := f.startWithoutList("files-from")
+	f.write("list", "data\n")
+	p.await(t, failure+".*restart the agent", strings.Count(string(p.output()), failure)+2)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -60,6 +61,9 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 		all.Go(func() {
 			for failures := 0; ctx.Err() == nil; failures++ {
 				if err := agent.Run(ctx, cfg); err != nil && ctx.Err() == nil {
+					if errors.As(err, new(choiceError)) {
+						err = fmt.Errorf("%w; that list is read only at the start, so restart the agent once it is whole", err)
+					}
 					wait := backoff.Doubled(cfg.Every, max(longestRestart, cfg.Every), failures)
 					cfg.Log.Error("this dataset cannot be synced", "err", err, "retry_in", wait)
 					cfg.Report(event.Event{Event: event.Failed, Reason: err.Error()})
