@@ -50,6 +50,11 @@ After the fixes to dea0d410, CI took about 20 minutes, much of it with most core
 and one fleet 229 s under the detector. All such work now starts first, the planted bugs no longer wait for it, and the search runs at
 nearly normal priority. No size changed.
 
+**Idle priority held up the disk.** In one run on a busy machine, two peers that call `syncfs` sat in the kernel for twelve minutes, past a `SIGKILL`.
+In two runs `internal/pipeline` took 340 and 407 s, where it needs a few alone. The likely cause is the fleets in fake time, which synced the same disk under `chrt --idle`.
+Such a process can be starved while it holds a lock that every `syncfs` needs, and its requests to the disk come last too. No kernel stack was caught.
+Under the race detector those fleets now keep their files in memory, and the background runs at a niceness of 19. The last step still runs them on the disk.
+
 ## Sizes
 
 `cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
