@@ -271,7 +271,10 @@ func TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest(t *testing.T) {
 	for status, day := range []string{"monday", "friday"} { // other bytes leave the first copies out of date
 		t.Run(day, func(t *testing.T) {
 			Run(t, 3, func(f *Fleet) {
-				s, late, flags := newGateway(f), f.Peers[2], []string{"--beta", "0.34", "--patience", "1s", "--skip-weak-checksums"}
+				s, late, flags := newGateway(f), f.Peers[2], []string{"--beta", "0.34", "--patience", "1s"}
+				if status != 0 { // or they would fail the old bytes' MD5
+					flags = append(flags, "--skip-weak-checksums")
+				}
 				for _, p := range f.Peers[:2] {
 					s.start(p, "get", flags...)
 				}
