@@ -2,7 +2,19 @@
 
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
-of those that it doubted. It read as far as 70d0f483, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
+of those that it doubted. It read as far as 9fe48773, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
+
+## Changed against that rule, and left so
+
+`TestFleets/crashes` missed its deadline on a busy machine. Its peers were then [given disks in memory and niceness 1](lab-fleets-and-slow-syncs.md), where the default is 10.
+So were those of all of `TestFleets`, `TestPlanIsBorneOut`, `TestNoForgeryIsRelayed`, `TestLimitFlags` and `TestStatusPage`. No limit, seed or timeline changed, but the tests were eased and mete was not changed.
+
+- Their deadlines no longer cover the time of a sync. That is where mete has become slower: in one run each on a slow disk, 26 s against 13 s for dea0d410.
+- On tmpfs mete takes other paths. It believes no file's times, reserves no room and paces no writes. So the scenario "bad disks" no longer meets a peer that trusts its record of intact files.
+- The priority only changes how much of a busy machine the peers get.
+
+They are not restored, since on a disk both `TestFleets` and `TestPlanIsBorneOut` missed their deadlines beside heavy load. The audit's real fleets still use the usual temporary folder,
+and `TestLinksAndDisksThatStaySlowCostOnlyTime` has slow disks in the simulator. Neither replaces what was lost.
 
 ## Weakened, and left so
 
@@ -13,16 +25,28 @@ of those that it doubted. It read as far as 70d0f483, and did not review new tes
 | `TestItAgreesWithItsTwin` | A verdict on the vouch of an exposed peer whose vote the ledger has dropped. The rest follows the new rule, and is stricter about done. | Without the exception it fails at seed 9 of the checksum rule, where the peer wants such a vouch again. |
 | `TestTheBillForASealThatIsAheadOfItsUploadEnds` (new) | One release's cost for both peers together. Each may now spend that. | Its author saw 124 reads against 120. |
 | `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bug-old-seal-of-links-refused.md). |
-| `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. No Go test shows that AWS itself is spared. |
+| `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. `TestOnlyAWSItselfIsSparedTimesOfWriting` shows that AWS is spared. |
 | `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` (new) | That the job keeps its ID, so that mirrors share it. | The old form fails. That is the open bug `mirrored-buckets-split-fleet`, which has a marked test. |
-| `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. The cause is that of `midsync-reupload-strands-member`, whose marked test has only members. |
+| `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. That is what is left of `midsync-reupload-strands-member`, which has a marked test. |
+| The simulator's check that no peer gives up on a sound job | That a misled peer under a seal does not fail. | That is the open bug `seal-fails-stale-peer`, and the night must go on for the other peers to be judged. No drawn night has such a peer. |
+| `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`, formerly marked | That a chunk which was kept on one read is not read again. It may be read once more, and must not have been called saved. | Under a wrong hash only a second read can verify it. `unjudged-saved-is-rebought` stays open, with another marked test. |
+| `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`, formerly marked | Real processes on nginx, and a third night with a new seed. It now runs in fake time. | The second night now has a limit of 30 s, which a busy machine could pass. The old form was run, and the bug no longer shows there. |
+| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | At most three folders in all. A fourth is allowed if it is a standby. | A release that returns needs one. |
+| `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees` (new) | That a liar under checksums is failed after 3 tries. It gets 36, as under a seal. It now gets no new seed at all, which is stricter. | An upload under checksums may take as many steps as one under a seal. |
+| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` (new) | Anything on a disk with no times of birth, where it now skips. | [The fix](bug-backup-passes-for-rollback.md) went by change times, so a `chown` undid a rollback. It now needs times of birth. |
+| `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes`, `TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` (both new) | 300 chunks, and six members in the first. They have 60, and five. | No reason was given. The old forms pass, but took one to three minutes on a busy machine. |
+| `TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged`, two new rows | The count of walks where folders answer alike and the tree changes. The rows of dea0d410 stand. | No reason was given. The mock times its change by a count of listings, which repeats would move. |
 
 ## Weakened, and restored
 
 | Test | The gap, now closed |
 |---|---|
-| `TestFieldsHasAllOfAFile` | It allowed a `File` of 112 bytes. It wants 104 again. This row is by the author of that fix. |
-| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | It allowed any four folders for a file that comes and goes. It wants three again, besides one standby. This row is by the author of that change. |
+| `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` (new) | It gained `--skip-weak-checksums` as it lost its mark. Its own case runs without that again. The member may report a mismatch before it joins. |
+| `TestTheSameCommandFinishesOnceASharedCacheIsPurged` (new) | As it lost its mark, its one failure became two and a lone run. `TestTheSameCommandFinishesAfterOneFailureAndAPurge` has the old case. |
+| `TestAGroupThatWasShutOutBeforeARollbackStaysOut` (new) | It now changes the owner too, and stops the agent. `TestAChangeOfGroupAloneOutlastsARollbackBesideARunningAgent` has the old case. Both want mode 750 with the new group, since 700 shut that out too. |
+| `TestASealThatComesAfterAStopInMidReadCostsNothingSaved` (new) | It was deleted as a duplicate, but in the other test every answer arrives. It is back. |
+| `TestFieldsHasAllOfAFile` | It allowed a `File` of 112 bytes. It wants 104 again. |
+| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | It allowed any four folders for a file that comes and goes. It wants three again, besides one standby. |
 | `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | It wanted two readers in each zone on only four seeds of eight. With [the fix](bug-seats-stay-uneven.md) it wants them on all. |
 | `TestNobodyIsLeftBehind` (new) | At a late seal it ran the members that had left again. With [the fix](bug-late-seal-strands-last-nodes.md) they stay away. |
 | `TestAStrongerDeclarationReusesOnlyOwnReads` | It bounded reuse only by the peers' own counts of reads. Under the direct rule the vault must now have served each peer each chunk. |
@@ -52,6 +76,8 @@ of those that it doubted. It read as far as 70d0f483, and did not review new tes
 - `get-handover.txtar` had demanded status 1 for a malformed address, where the manual says 2.
 - `TestWhereHostsMayLieTheRosterNeverShrinks` had demanded that any wait end the run.
 - `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` passes on another record than before. The case that still fails keeps the mark of an open bug.
+- `TestAPatternForHostsAdmitsNoURI` (new) had demanded that `spiffe*` admit no URI, which dea0d410 admits. A pattern that ends in a domain still admits none.
+- The tests that drop a hash in mid-sync had waited for `saved` of chunks that nothing had verified. They wait for those chunks in the record.
 
 These tests have gone, or lost their names:
 
@@ -68,9 +94,30 @@ These tests have gone, or lost their names:
 | `TestOneRewrittenChunkIsSeenByTheFleet` (new) | The "one chunk" cases of `TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone` |
 | `TestALaggingMirrorIsSeenBehindAnHTMLIndex` (new) | The HTML case of `TestAFileFromALaggingMirrorIsRefused`, and `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` |
 | `TestStageWaitsForTheSealOfAReleaseThatComesInMidRun` (new) | `TestStageWaitsForTheManifestOfAReleaseThatComesInMidRun`, which has four cases and checks the copies |
+| `TestDroppingAWrongHashInMidSyncKeepsWhatWasSaved` | `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads` |
+| `TestAPauseInsideTheRenamePublishesNothing` (new) | `TestAPauseInsideARenamePublishesNothing` |
+| `TestAVersionHasNoInodeThatItsMountMadeUp`, `TestAServerOnFUSETellsAReplacedFileByItsInode` (both new) | `TestAVersionRestsOnlyOnWhatItsMountKeeps`. Where a server leaves the inode out, it must not vouch for the version |
+| `TestAVersionWithNoChangeTimeShowsThatInItsETag` (new) | `TestAServerDoesNotTrustAnImagesTimes` and `TestAVaultVouchesForNoVersionThatHasNoChangeTime` |
+| `TestAReleaseThatMendsOnlyALinkOfADeletedVersionEndsTheRollback` (new) | A case of `TestAReleaseThatMendsNoBytesOfADeletedVersionEndsTheRollback` |
+| `TestAStrangerCostsFewLooksOfAPeerThatWaits` (new) | `TestAStrangerCostsAWaitingPeerFewLooks` |
+| `TestAJobGetsUnderWayThoughTheRosterKeepsChanging` (new) | `TestASyncFinishesBetweenTwoRosters` |
+
+## Marks that were removed after 70d0f483
+
+In each of these an ordinary test now asserts the marked case, with the exceptions in the tables above.
+
+| State | Bugs |
+|---|---|
+| No mark is left | `early-checksums-stick`, `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
+| No mark is left, and the tests use stand-ins | `vault-on-squashfs-keeps-old` mounts no image. `pause-outlasts-claim` sets the store's claim by hand, and [its entry](bug-pause-outlasts-claim.md) lists late calls that are not covered |
+| The mark has moved to a case that still fails | `purged-cache-still-fails-fleet`, `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought` |
+
+`TestAnOwnReadOutlastsTheHashThatTiedItsFile` was rewritten as it lost its mark. Its old form was run, and the bug no longer shows there.
 
 ## As strict, or stricter
 
+- `.ci/run` runs the same tests at the same sizes, and the same packages under the race detector. It runs fewer packages at once, and gives more tests a process each.
+  So tests meet less load by chance, and the detector sees no race between two tests of a package that uses fake time.
 - The simulator's checkers excuse more only on nights with `Misled` peers, and no night of dea0d410 has any.
   On those nights `checkForget` trusts the peer's own ledger as to who is exposed, so it would not notice a wrong count there.
 - The audit has two more checks. It also adds two power cuts to some variants, so their old seeds no longer replay the same night.
