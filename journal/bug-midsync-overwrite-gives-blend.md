@@ -13,6 +13,10 @@ after the last answer has. So where no sum checks an object, a `HEAD` now confir
 A store that refuses `HEAD` goes without (`TestAStoreWithOddAnswersToHeadNeedsNoSums`). Through a presigned URL whose
 mock server also ignored `If-None-Match`, confirming cost 8 more chunks in 900.
 
+Those allowances at first let a single object blend if it was overwritten in the next second, or if a 403 came only after the read
+(next-second-overwrite-blends, found by a model tester). A single object's time must now be exact, and a store that has answered a `HEAD`
+is excused no refusal (`TestAStoreThatAnswersHeadIsHeldToIt`).
+
 A model tester got past that with a listing that lagged (lagging-listing-excuses-overwrite). A peer that is served two
 times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). A peer whose first
 read comes after the overwrite needed [another fix](bug-rerun-under-lagging-listing-blends.md).

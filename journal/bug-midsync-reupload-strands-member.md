@@ -16,5 +16,7 @@ model tester). A note beside the output now keeps the times under which its byte
 still loses those reads. They have [their own count](bug-reupload-passes-max-reads.md) for `--max-reads`.
 
 **Still open** for a follower, whose word makes no member read anything again: `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`.
+A model tester found two more gaps. With no roster, a node of another job has no seat here, and so prompts no look
+(reupload-strands-seated-node, `TestANodeWithNoRosterFinishesAfterARepeatedUpload`). And a finished `get` leaves if the object is uploaded once more while it serves (second-reupload-scatters-fleet, which has no Go test).
 
 **Test.** `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` in internal/fleettest.

@@ -133,3 +133,29 @@ func TestAStoreWithOddAnswersToHeadNeedsNoSums(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatAnswersHeadIsHeldToIt(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []string{"written again", "denied access"} {
+		t.Run(failure, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s, read := newSite(f, asS3), new(atomic.Bool)
+				s.uploaded = Chunks(1, "monday")
+				s.put("a", s.uploaded)
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if !read.Load() {
+						read.Store(r.Header.Get("Range") != "")
+						return false
+					} else if failure == "denied access" {
+						w.WriteHeader(http.StatusForbidden)
+					} else {
+						s.serveFile(w, r, s.uploaded, time.Unix(900_000_011, 0)) // the very next second
+					}
+					return true
+				})
+				f.Peers[0].Start("get", "s3://vault/a", "--credentials", s.awsKeys(), "--skip-weak-checksums", "--read-twice", "never")
+				f.Peers[0].AwaitFailure(failure)
+			})
+		})
+	}
+}

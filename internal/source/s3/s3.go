@@ -50,6 +50,7 @@ type Bucket struct {
 	byMarker    atomic.Bool // the store knows only the first form of ListObjects
 	credentials *keyring    // nil when anonymous
 	hadKeys     atomic.Bool
+	answersHead atomic.Bool
 	sealListed  atomic.Bool  // since the last listing of all keys began
 	skews       atomic.Int64 // see skewed
 	memory      backend.Memory
@@ -265,6 +266,9 @@ func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.Chec
 		return nil, err
 	}
 	object, err := call(ctx, s, (*s3.Client).HeadObject, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), ChecksumMode: sums})
+	if err == nil {
+		s.answersHead.Store(true)
+	}
 	return object, s.naming(s.keyOf(f), err)
 }
 

@@ -105,11 +105,11 @@ func (s *Bucket) checkListedTime(ctx context.Context, f dataset.File, moved erro
 // confirmNotRewritten follows a read, since a gateway's file may be overwritten while it is being sent.
 func (s *Bucket) confirmNotRewritten(ctx context.Context, f dataset.File, served time.Time) error {
 	object, err := s.headObject(ctx, f, "")
-	if refusesHead(err) {
+	if refusesHead(err) && !s.answersHead.Load() {
 		return nil
 	} else if err != nil {
 		return backend.Vanished(err)
-	} else if now := aws.ToTime(object.LastModified); now.Sub(served).Abs() > time.Second {
+	} else if now := aws.ToTime(object.LastModified); !s.tree || now.Sub(served).Abs() > time.Second { // only a tree's look outlasts that second
 		return s.naming(s.keyOf(f), rest.CheckNotRewritten(f, now))
 	}
 	return nil
