@@ -143,7 +143,9 @@ func TestAStoreThatAnswersHeadIsHeldToIt(t *testing.T) {
 				s.uploaded = Chunks(1, "monday")
 				s.put("a", s.uploaded)
 				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-					if !read.Load() {
+					if r.URL.Path != "/vault/a" {
+						return false
+					} else if !read.Load() {
 						read.Store(r.Header.Get("Range") != "")
 						return false
 					} else if failure == "denied access" {
