@@ -14,7 +14,9 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 		if !l.ring.arePartners(l.State.Self, missed.peer) || missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
 			continue
 		}
-		if missed.excused && missed.progress == unheard { // it may have excused this peer likewise, and left
+		if l.isCalling(missed) { // only this peer's call has broken, and it will hear the news on its own
+			continue
+		} else if missed.excused && missed.progress == unheard { // it may have excused this peer likewise, and left
 			continue
 		}
 		c, ahead, down := l.circleOf(missed), 0, 1
@@ -38,7 +40,7 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 func (l *Leaver) stayFor(members []int) {
 	for _, member := range members {
 		if p := l.byPeer[member]; p != nil && p.reach > connected && l.waits() {
-			p.releases, p.told = false, false
+			p.releases, p.told, p.lastCall = false, false, false
 		}
 	}
 }
