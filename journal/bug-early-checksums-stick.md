@@ -20,7 +20,8 @@ We mended the last, and built a way back for the second: a greeting said if its 
 as the others had convicted them, and so did not greet them. The first has no mend. A vault that has changed under its ETag and one that has not give the same answer to all that is not billed,
 and every chunk of the file is saved. So a peer either reads saved chunks again where nothing has changed, or misses the change.
 
-**Fix.** Now that misled peers can finish, a blamed file's pieces and votes are [dropped at the next try](bug-purged-cache-still-fails-fleet.md). The job keeps its name, so no peer follows another's word, and the count of reads goes on.
-That avoids three of the four bugs. The first is now a bounded cost: a wrong hash has its file read again, at most seven times. That entry has what is left.
+Once misled peers could finish, we dropped a blamed file's pieces and votes at the next try. That mended this case too, but [hung followers](bug-purged-cache-still-fails-fleet.md), and was undone.
 
-**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`.
+**Left.** It is open. Publish the data before the list, or give a new seed, which agents take from `--seed-file`.
+
+**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` is expected to fail. It also shows that a new seed helps.

@@ -32,19 +32,8 @@ func failThroughCache(f *Fleet, runs int) {
 
 func TestTheSameCommandFinishesOnceASharedCacheIsPurged(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		failThroughCache(f, 2)
-		f.Peers[0].Get(amongLiars...)
-		f.Peers[0].Await(`"event":"failed".*run the whole fleet again`)
-		f.Peers[0].Stop()
-		f.Peers.Get(amongLiars...)
-		f.Peers.AwaitDone()
-	})
-}
-
-func TestTheSameCommandFinishesIfASharedCacheIsPurgedLate(t *testing.T) {
-	Run(t, 3, func(f *Fleet) {
-		if failThroughCache(f, 9); f.Vault.TakeBill().Total > 0 {
-			f.Error("the tries have no end")
+		if failThroughCache(f, 2); f.Vault.TakeBill().Total > 0 {
+			f.Error("a rerun reads saved chunks again")
 		}
 		var broken error
 		f.Peers.Get(amongLiars...)
@@ -64,7 +53,7 @@ func TestTheSameCommandFinishesIfASharedCacheIsPurgedLate(t *testing.T) {
 func TestChecksumsThatCameBeforeTheirDataStopNoLaterRun(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
 		tuesday := Chunks(5, "tuesday")
-		night := func(data []byte) {
+		night := func(data []byte, flags ...string) {
 			f.Vault.Put("", data)
 			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
 				if r.URL.Path != "/"+DataName {
@@ -74,12 +63,21 @@ func TestChecksumsThatCameBeforeTheirDataStopNoLaterRun(t *testing.T) {
 				w.Header().Set("ETag", `"1234567"`)
 				http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
 			})
-			f.Peers.Get(append(amongLiars, fmt.Sprintf("--sha256=%x", sha256.Sum256(tuesday)))...)
+			f.Peers.Get(append(append(flags, amongLiars...), fmt.Sprintf("--sha256=%x", sha256.Sum256(tuesday)))...)
 		}
 		night(Chunks(5, "monday"))
 		f.Peers.AwaitFailure("does not match its")
 		night(tuesday)
+		f.Peers.Await(`"event":"(done|failed)"`)
+		var broken error
+		for _, p := range f.Peers {
+			if p.Stop(); p.Count(DoneEvent) == 0 {
+				broken = errors.New("it fails, though the vault and the checksums are right")
+			}
+		}
+		night(tuesday, "--seed", "another")
 		f.Peers.AwaitDone()
+		knownbug.Expect(f.T, "early-checksums-stick", broken)
 	})
 }
 
@@ -103,33 +101,5 @@ func TestOneStaleMemberFailsNoOtherUnderTheCrashRule(t *testing.T) {
 			broken = errors.New("a sound member blames the checksum")
 		}
 		knownbug.Expect(f.T, "stale-peer-fails-crash-fleet", broken)
-	})
-}
-
-func TestAFollowerThatKeptTheVotesOfAFailedRunDoesNotWaitForTheirBytes(t *testing.T) {
-	Run(t, 4, func(f *Fleet) {
-		const every = 6 * ChunkSize
-		var cache Flipper
-		cache.Set(func(_ string, from, _ int) (int, bool) { return (from + every - 1) / every * every, true })
-		f.Vault.Config.Digest, f.Vault.Config.Rate = true, 100
-		f.Vault.Intercept(cache.Serve)
-		f.Vault.Put("", Chunks(400, "a"))
-		follower, flags := f.Followers(1)[0], append(amongLiars, "--linger", "1h")
-		all := append(Peers{follower}, f.Peers...)
-		all.Get(flags...)
-		f.Peers.Await(`"event":"failed"`)
-		for _, p := range all {
-			p.Stop()
-		}
-		cache.Set(nil)
-		f.Peers.Get(flags...)
-		f.Peers.AwaitDone()
-		follower.Get(flags...)
-		if !Until(func() bool { return follower.Exited() || follower.Count(`"event":"(done|failed)"`) > 0 }) {
-			f.Fatalf("the follower neither fails nor finishes:\n%s", follower.Output())
-		}
-		follower.Stop()
-		follower.Get(flags...)
-		follower.AwaitDone()
 	})
 }

@@ -82,7 +82,7 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (last,
 	switch {
 	case err != nil || last.Job.ID != j.ID:
 		return last, nil, err
-	case damaged || last.refuted() || last.dueForRetrial() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
+	case damaged || last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
 		return last, nil, store.Archive(nil, out, p.Output)
 	case !last.Published():
 		return last, nil, nil

@@ -15,9 +15,6 @@ import (
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
 func (h *importer) resume(bases []*Replica, policy depot.Policy) error {
 	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Finished() || r.Job.ID == h.job.ID })
-	if at >= 0 && !bases[at].Finished() && h.reads == 0 && !h.finished && signs(h.job) {
-		h.inheritBlame(bases[at])
-	}
 	if at < 0 || bases[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
 		return nil
 	} else if bases[at].Finished() {
