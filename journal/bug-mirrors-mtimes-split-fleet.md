@@ -40,7 +40,8 @@ It needs `--faults crash`, since liars could force the move, and a lagging mirro
 mirror that more than f members read is behind, at the same sizes, all now fail the hash, where before all waited. A rerun finishes once it has caught up.
 
 **Still open** for a mirror that at most f members read, since the others finish without moving, and where no mirror has more than f readers (four-mirrors-never-unite). So it is for agents, with no roster, and with liars.
-They wait, and name the ways on: `--seal`, or `--ignore-etags`.
+They wait, and name the ways on: `--seal`, or `--ignore-etags`. And if a release is so small that each part finishes it alone, nobody stalls, and the
+parts stay for each other (small-change-holds-united-fleet, found by a model tester; it has no Go test).
 
 **Tests,** in internal/fleettest: `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes` fails without the fix. `TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` and
 `TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` hold it to the other case. `TestMirrorsWithOtherMtimesShareAJob` is expected to fail.
