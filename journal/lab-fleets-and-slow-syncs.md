@@ -15,5 +15,6 @@ The peers' logs were not kept, so we tried to get the same picture. Each row is 
 Our first guess, that peers at niceness 10 were starved, explains little. Slow syncs explain it, and in that run the fleet gained ground until the deadline.
 This scenario's chunks are tiny, and its time follows the disk's more closely than it did in dea0d410. The likely reason is the bound on what a power cut can cost, which has reads wait for syncs.
 
-**Fix.** The lab's fleets in tests are `Sheltered`: their disks are in memory, and their peers run at niceness 1. The lab cuts no power, so it never saw what a sync did.
+**Fix.** The lab's fleets in tests are `Sheltered`: their peers run at niceness 1. CI's own background work [no longer holds up the disk](quick-tests.md).
+We also moved their disks to memory, and undid that, since it made the tests ask for less. They can still miss their deadline on a disk that other work chokes.
 No limit, seed or timeline has changed. Where `/dev/shm` has under 2 GiB free, the disks stay where they were.

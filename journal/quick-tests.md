@@ -54,6 +54,7 @@ nearly normal priority. No size changed.
 In two runs `internal/pipeline` took 340 and 407 s, where it needs a few alone. The likely cause is the fleets in fake time, which synced the same disk under `chrt --idle`.
 Such a process can be starved while it holds a lock that every `syncfs` needs, and its requests to the disk come last too. No kernel stack was caught.
 Under the race detector those fleets now keep their files in memory, and the background runs at a niceness of 19. The last step still runs them on the disk.
+In the next run, on as busy a machine, `internal/pipeline` took 12 s.
 
 ## Sizes
 
