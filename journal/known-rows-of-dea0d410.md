@@ -49,7 +49,7 @@ The test of an open row is expected to fail.
 | rollback-leaver-holds-fleet, full-disk-loses-farewells | [Open](bug-rollback-leaver-holds-fleet.md) |
 | A partner that never answers | Left. A clock would strand a paused peer, and Slurm or systemd would kill a process that stayed behind |
 | An honest peer that is convicted fails | Mended: `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` |
-| early-checksums-stick | Mended: `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` |
+| early-checksums-stick | Open. [A mend hung followers](bug-purged-cache-still-fails-fleet.md), and was undone |
 | first-hash-blames-fleet | Mended for later runs: `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun` |
 | A misled peer gives up | Mended: `TestAMisledPeerFinishesThoughMostOfItsFleetHasLeft` |
 | fast-clock-stalls-fleet, vault-outage-ages-seed | Mended for late peers: `TestLatePeersFinishInAFleetThatBeganInTime`. A whole fleet still waits, to spare the bill |

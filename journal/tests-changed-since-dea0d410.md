@@ -108,9 +108,9 @@ In each of these an ordinary test now asserts the marked case, with the exceptio
 
 | State | Bugs |
 |---|---|
-| No mark is left | `early-checksums-stick`, `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
+| No mark is left | `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
 | No mark is left, and the tests use stand-ins | `vault-on-squashfs-keeps-old` mounts no image. `pause-outlasts-claim` sets the store's claim by hand, and [its entry](bug-pause-outlasts-claim.md) lists late calls that are not covered |
-| The mark has moved to a case that still fails | `purged-cache-still-fails-fleet`, `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought` |
+| The mark has moved to a case that still fails | `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought` |
 
 `TestAnOwnReadOutlastsTheHashThatTiedItsFile` was rewritten as it lost its mark. Its old form was run, and the bug no longer shows there.
 
