@@ -17,4 +17,4 @@ This scenario's chunks are tiny, and its time follows the disk's more closely th
 
 **Fix.** The lab's fleets in tests are `Sheltered`: their peers run at niceness 1. CI's own background work [no longer holds up the disk](quick-tests.md).
 We also moved their disks to memory, and undid that, since it made the tests ask for less. They can still miss their deadline on a disk that other work chokes.
-No limit, seed or timeline has changed. Where `/dev/shm` has under 2 GiB free, the disks stay where they were.
+No limit, seed or timeline has changed.
