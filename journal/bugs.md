@@ -427,13 +427,14 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [appended-file-is-rebought-whole](bug-appended-file-is-rebought-whole.md): One appended byte cost a whole file
 - [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
 - [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
-- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback
+- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback (narrowed, and open) (open, at least in part)
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
 - [bad-journal-blames-honest-fleet](bug-bad-journal-blames-honest-fleet.md): After a flipped read and a damaged journal, a peer said that too many lie
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
 - [bare-marks-outlast-no-crash](bug-bare-marks-outlast-no-crash.md): The marks on pieces that had lost their records did not outlast a crash
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
 - [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
+- [broken-call-delays-exit](bug-broken-call-delays-exit.md): A call that broke just before `done` kept the last peer for ten minutes
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
 - [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
 - [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
@@ -454,10 +455,11 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
-- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted
+- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted (narrowed, and open) (open, at least in part)
 - [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
 - [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
 - [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
+- [digest-awaits-excluded-file](bug-digest-awaits-excluded-file.md): A growing file kept `mete vault --digest` from listing its folder
 - [direct-rule-rebuys-own-reads](bug-direct-rule-rebuys-own-reads.md): The direct rule bought its own reads again
 - [direct-rule-rebuys-rotated-file](bug-direct-rule-rebuys-rotated-file.md): Under the direct rule and a seal, a file that took an older file's name was bought again
 - [direct-rule-rebuys-under-seal](bug-direct-rule-rebuys-under-seal.md): The direct rule bought sealed files again when their versions changed
@@ -470,6 +472,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [early-seal-bills-without-end](bug-early-seal-bills-without-end.md): An early seal ran up a bill without end
 - [early-seal-fails-stage](bug-early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
 - [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
+- [emptied-folder-fails-stage](bug-emptied-folder-fails-stage.md): Half an upload failed `stage` in four more ways
 - [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
 - [ended-rollback-reopens-copy](bug-ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
@@ -521,12 +524,14 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
 - [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
+- [kept-beginning-passes-for-second-read](bug-kept-beginning-passes-for-second-read.md): One damaged read passed for two
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
 - [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
 - [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
+- [late-list-jams-dataset](bug-late-list-jams-dataset.md): A dataset whose list was missing at the agent's start never synced
 - [late-login-replaces-unchanged-copies](bug-late-login-replaces-unchanged-copies.md): One late host made `stage` replace the unchanged copies of the others
 - [late-marker-vouches-for-cut-list](bug-late-marker-vouches-for-cut-list.md): A marker vouched for a list that was read before it came
 - [late-member-leaves-old-partners](bug-late-member-leaves-old-partners.md): The last member came and went between two calls of its old partners
@@ -539,6 +544,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
 - [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
 - [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md): Leaving out a seal had an unchanged bucket read again
+- [lender-exits-0-on-damage](bug-lender-exits-0-on-damage.md): A `get` that had moved to a later job found its output damaged, and exited with 0
 - [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
@@ -556,8 +562,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [mended-mode-passes-for-rejected](bug-mended-mode-passes-for-rejected.md): A release that mended only a mode passed for the rejected one
 - [mended-piece-never-called-saved](bug-mended-piece-never-called-saved.md): A piece that was mended from a kept version was never called saved
 - [mended-release-passes-for-rejected](bug-mended-release-passes-for-rejected.md): A release that mended only a link passed for the rejected one
+- [midread-upload-strands-host](bug-midread-upload-strands-host.md): A staged host waited for a file that had already come
 - [midseal-overwrite-mixes-releases](bug-midseal-overwrite-mixes-releases.md): An overwrite behind a gateway in mid-seal mixed two releases
 - [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
+- [midsync-reupload-strands-member](bug-midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (open, at least in part)
 - [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
 - [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
@@ -572,15 +580,18 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [new-members-draw-new-picks](bug-new-members-draw-new-picks.md): Each new `--members` let a node that was cut off read more
 - [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
+- [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync buys pages of the seal's table again (open) (open, at least in part)
 - [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (open, at least in part)
 - [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
 - [next-dataset-strands-join-node](bug-next-dataset-strands-join-node.md): A node was held by its peers' next `get`, and then missed that dataset
 - [next-get-deadlocks-fleet](bug-next-get-deadlocks-fleet.md): A fleet that ran two `get`s in turn deadlocked if one member was late
 - [next-seal-drops-saved](bug-next-seal-drops-saved.md): A seal with another piece size dropped saved chunks
+- [nginx-broken-link-empties-copy](bug-nginx-broken-link-empties-copy.md): Files behind a link that nginx could not follow were deleted
 - [nginx-denial-drops-files](bug-nginx-denial-drops-files.md): What nginx could not read was deleted from the copy
 - [no-liar-job-rebuys-own-reads](bug-no-liar-job-rebuys-own-reads.md): A job that allowed for no liar recorded no own reads
 - [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
+- [odd-answer-ends-get](bug-odd-answer-ends-get.md): One odd answer from a web server ends a `get` (open, at least in part)
 - [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
 - [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
 - [old-roster-follower-holds-fleet](bug-old-roster-follower-holds-fleet.md): One follower with an old roster kept finished members for ever
@@ -591,6 +602,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [one-flip-blocks-status-wait](bug-one-flip-blocks-status-wait.md): One flipped bit kept `status --wait` from succeeding
 - [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
 - [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
+- [one-stale-node-fails-fleet](bug-one-stale-node-fails-fleet.md): One node with a stale cache failed every follower and holder at the next stall
+- [open-pattern-refuses-uri](bug-open-pattern-refuses-uri.md): A pattern such as `*worker*` no longer admitted a certificate by its URI
+- [other-endpoint-keeps-old-bytes](bug-other-endpoint-keeps-old-bytes.md): After a change of S3 endpoint, a peer kept the bytes of the last
 - [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (open, at least in part)
 - [other-zone-refuses-sound-mirror](bug-other-zone-refuses-sound-mirror.md): A folder in another time zone made a sound mirror seem to lag
 - [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
@@ -622,7 +636,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [relaunch-fails-sound-hosts](bug-relaunch-fails-sound-hosts.md): A relaunch that `stage` had ordered counted against the host
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
 - [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (open, at least in part)
-- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it
+- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
 - [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
 - [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
@@ -632,7 +646,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
 - [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closed for one sync stayed closed in the copy
 - [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
-- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
+- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer (open, at least in part)
 - [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
 - [replaced-file-locks-new-folder](bug-replaced-file-locks-new-folder.md): A folder in the place of a shared file was read-only for good
 - [replaced-folder-fails-stage](bug-replaced-folder-fails-stage.md): A folder that was replaced in mid-run failed `stage`
@@ -647,11 +661,13 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
+- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish
 - [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
 - [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
 - [reused-inodes-doom-users-folder](bug-reused-inodes-doom-users-folder.md): With no times of birth, reused inode numbers made a user's folder pass for the copy
 - [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
+- [reused-seal-keeps-own-hash](bug-reused-seal-keeps-own-hash.md): A seal of the vault reused hashes that were never the vault's
 - [reused-seal-misses-overwrite](bug-reused-seal-misses-overwrite.md): An uploader's mtime hid an overwrite
 - [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes
 - [rollback-leaves-hook-stale](bug-rollback-leaves-hook-stale.md): A rollback left the hook's work on the wrong release
@@ -665,11 +681,11 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rot-costs-whole-unfinished-file](bug-rot-costs-whole-unfinished-file.md): One rotten piece cost a whole file of an unfinished sync
 - [same-bytes-evict-release](bug-same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
 - [seal-drops-linked-disk](bug-seal-drops-linked-disk.md): A seal left out a disk behind a link while it was away
-- [seal-fails-stale-peer](bug-seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open) (open, at least in part)
+- [seal-fails-stale-peer](bug-seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open in part) (open, at least in part)
 - [seal-hides-named-hidden-file](bug-seal-hides-named-hidden-file.md): A seal of the listing had `--files-from` blame the wrong thing
 - [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
 - [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
-- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
+- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since (open, at least in part)
 - [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
 - [sealed-cut-list-drops-hidden](bug-sealed-cut-list-drops-hidden.md): Beside a seal, a cut list took hidden files out of the copy
 - [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed
@@ -683,6 +699,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
 - [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
 - [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
+- [short-file-costs-its-pack](bug-short-file-costs-its-pack.md): A short file in an unfinished copy cost its whole pack
+- [single-file-never-reopens](bug-single-file-never-reopens.md): On tmpfs or FUSE, a single file that one release had closed stayed closed
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
 - [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
@@ -700,8 +718,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
 - [stage-runs-out-of-tries](bug-stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload (open) (open, at least in part)
 - [stage-unsets-connection-string](bug-stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
+- [stale-peer-fails-crash-fleet](bug-stale-peer-fails-crash-fleet.md): Under the crash rule, one member behind a stale cache fails the whole fleet (open) (open, at least in part)
 - [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
 - [standby-reopens-closed-copy](bug-standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
+- [starting-child-keeps-lock](bug-starting-child-keeps-lock.md): A child that was being started kept an output's lock
 - [status-answers-for-other-dataset](bug-status-answers-for-other-dataset.md): Another dataset answered for the one asked about
 - [status-ignores-other-roster](bug-status-ignores-other-roster.md): Status ignored that the fleet had another roster
 - [status-shows-liars-digest](bug-status-shows-liars-digest.md): Status showed the liars' digest
@@ -721,7 +741,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
 - [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs buy own, saved reads again (open in part) (open, at least in part)
 - [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
-- [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member
+- [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member (open, at least in part)
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
 - [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
@@ -731,7 +751,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
 - [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
 - [unreachable-name-is-dropped](bug-unreachable-name-is-dropped.md): A name that a mount listed but could not look up was deleted from the copy
-- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
+- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked (open, at least in part)
 - [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
 - [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again
@@ -741,17 +761,21 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE (open, at least in part)
 - [upgrade-undoes-rollback](bug-upgrade-undoes-rollback.md): The upgrade from dea0d410 undid a rollback
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
+- [vanished-data-is-staged-empty](bug-vanished-data-is-staged-empty.md): `stage` succeeded with empty copies when the files vanished in mid-run
 - [vault-misses-same-second-write](bug-vault-misses-same-second-write.md): A vault gave two writes in one second one ETag
 - [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
 - [vault-outage-strands-holder](bug-vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
+- [vault-remembers-old-device](bug-vault-remembers-old-device.md): A vault trusted an image on a device that it had known as ext4
 - [vaults-seal-drops-unmounted-disk](bug-vaults-seal-drops-unmounted-disk.md): A vault's own seal emptied a folder whose disk was away
 - [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
 - [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
+- [verify-refuses-during-sync](bug-verify-refuses-during-sync.md): `verify` failed a sound copy if a `get` published meanwhile
 - [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
 - [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
 - [waking-orphan-fails-rerun](bug-waking-orphan-fails-rerun.md): A rerun of `stage` failed with "in use" when the last run's peer woke up to stop
+- [widened-program-stays-unrunnable](bug-widened-program-stays-unrunnable.md): A program that first came as 744 stayed so when the source made it 755
 - [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
 - [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy

@@ -17,6 +17,12 @@ Each pass was by a model tester that had written none of the code, on the real p
 | The fixes to the output, agents and `stage` | 6d20d010 to 97397285 | 32 | 1 loss, 3 holes, 2 hangs, 6 broken promises |
 | The fixes to finding and leaving | Several, before 453eb7e5 | About 15 | 4 hangs |
 | The fixes to those fixes | 70d0f483 | About 20 | 1 wrong answer, 1 hang, 2 broken promises |
+| The promises, in about 300 fleets | bd063c0d | 62 | 2 hangs, 3 broken promises |
+| Sources, seals and the vault | bd063c0d | 62 | 5 losses, 4 wrong answers, 1 hang, 3 broken promises |
+| `stage`, leaving, backups and upgrades | bd063c0d | 60 | 1 wrong answer, 2 hangs, 10 broken promises |
+| The next fixes to sources | dba8a012 to c06220bf | 31 | 1 wrong answer, 3 hangs, 3 broken promises |
+| The next fixes to the output, rollbacks and `stage` | Several, up to c06220bf | 34 | 1 loss, 1 wrong answer, 5 holes, 7 broken promises |
+| The next fixes to leaving and the core | Several, before e0bde968 | 35 | 1 wrong answer, 3 hangs, 4 broken promises |
 
 ## Trials
 
@@ -26,6 +32,21 @@ Each pass was by a model tester that had written none of the code, on the real p
 - **1,000 processes, at 6dac4f17,** with 10% killed, 20% paused for a minute, and 12% late, restarted or wiped. Every survivor was exact,
   in one run with a roster and one with 128 seats. The worst bills were 80 chunks of a ceiling of 867, and 344 of 1,558.
 - **Fuzzing, at 591d2f34.** Each of the 35 targets ran for two minutes on one core, and none failed.
+- **The unchanged check of the promises, at bd063c0d,** on an overloaded machine. Two runs could not tell, and two failed, with four alarms in 69 fleets.
+  One was a repeated upload to S3, one a count of reused bytes that was a chunk low, and one probably the harness. In the fourth, two spot-checked chunks were bought again.
+- **The checks of earlier releases' bugs, at about 411020c8.** All 43 of one set held, and 96 of the other's 97, with only quorum-reads-many-shares showing.
+  Of 17 checks of fleets, one [found a regression](bug-open-pattern-refuses-uri.md).
+- **A smaller audit, without `--every-fault`,** passed 51 fleets and 49 of 50 variants. The other showed new-roster-rebuys-seal-pages.
+
+## Leads from the latest passes
+
+- Five of 63 fleets raised alarms that were not traced.
+- Seats whose credit an earlier job had spent gained only every 20 to 30 s, and were not seen to finish.
+- A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed.
+- One paused agent may have said `done` after another machine took over its output.
+- A paused machine's late removal, pruning or write on a shared output is not fenced, though its publishing is.
+- Seeds 213 and 232 of the test of saved chunks fail. CI does not run them.
+- `internal/fleettest` failed once with a sealed peer stuck at 69%. The test's name was lost, and it has not recurred.
 
 ## Leads from the later passes
 

@@ -31,8 +31,14 @@ func failThroughCache(f *Fleet, runs int) {
 }
 
 func TestTheSameCommandFinishesOnceASharedCacheIsPurged(t *testing.T) {
+	for _, failures := range []int{1, 2} {
+		t.Run(fmt.Sprint(failures, " failures"), func(t *testing.T) { rerunAfterPurge(t, failures) })
+	}
+}
+
+func rerunAfterPurge(t *testing.T, failures int) {
 	Run(t, 3, func(f *Fleet) {
-		if failThroughCache(f, 2); f.Vault.TakeBill().Total > 0 {
+		if failThroughCache(f, failures); failures > 1 && f.Vault.TakeBill().Total > 0 {
 			f.Error("a rerun reads saved chunks again")
 		}
 		var broken error
