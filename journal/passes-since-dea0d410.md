@@ -23,6 +23,7 @@ Each pass was by a model tester that had written none of the code, on the real p
 | The next fixes to sources | dba8a012 to c06220bf | 31 | 1 wrong answer, 3 hangs, 3 broken promises |
 | The next fixes to the output, rollbacks and `stage` | Several, up to c06220bf | 34 | 1 loss, 1 wrong answer, 5 holes, 7 broken promises |
 | The next fixes to leaving and the core | Several, before e0bde968 | 35 | 1 wrong answer, 3 hangs, 4 broken promises |
+| What those three left, and later fixes | 9fe48773 to 7b0e5c48 | 29 | 1 wrong answer, 4 hangs |
 
 ## Trials
 
@@ -40,6 +41,8 @@ Each pass was by a model tester that had written none of the code, on the real p
 
 ## Leads from the latest passes
 
+- An object in a tree was once published as a blend after an overwrite, behind an S3 gateway whose clock was ahead of its files'.
+- Checksums and seals that are stored with gzip encoding are refused on some object stores.
 - Five of 63 fleets raised alarms that were not traced.
 - Seats whose credit an earlier job had spent gained only every 20 to 30 s, and were not seen to finish.
 - A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed.
