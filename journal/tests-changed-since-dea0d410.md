@@ -2,19 +2,7 @@
 
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
-of those that it doubted. It read as far as 9fe48773, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
-
-## Changed against that rule, and left so
-
-`TestFleets/crashes` missed its deadline on a busy machine. Its peers were then [given disks in memory and niceness 1](lab-fleets-and-slow-syncs.md), where the default is 10.
-So were those of all of `TestFleets`, `TestPlanIsBorneOut`, `TestNoForgeryIsRelayed`, `TestLimitFlags` and `TestStatusPage`. No limit, seed or timeline changed, but the tests were eased and mete was not changed.
-
-- Their deadlines no longer cover the time of a sync. That is where mete has become slower: in one run each on a slow disk, 26 s against 13 s for dea0d410.
-- On tmpfs mete takes other paths. It believes no file's times, reserves no room and paces no writes. So the scenario "bad disks" no longer meets a peer that trusts its record of intact files.
-- The priority only changes how much of a busy machine the peers get.
-
-They are not restored, since on a disk both `TestFleets` and `TestPlanIsBorneOut` missed their deadlines beside heavy load. The audit's real fleets still use the usual temporary folder,
-and `TestLinksAndDisksThatStaySlowCostOnlyTime` has slow disks in the simulator. Neither replaces what was lost.
+of those that it doubted. It read as far as 2809a008, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
 
 ## Weakened, and left so
 
@@ -28,9 +16,11 @@ and `TestLinksAndDisksThatStaySlowCostOnlyTime` has slow disks in the simulator.
 | `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. `TestOnlyAWSItselfIsSparedTimesOfWriting` shows that AWS is spared. |
 | `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` (new) | That the job keeps its ID, so that mirrors share it. | The old form fails. That is the open bug `mirrored-buckets-split-fleet`, which has a marked test. |
 | `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. That is what is left of `midsync-reupload-strands-member`, which has a marked test. |
+| `TestFleets`, `TestPlanIsBorneOut`, `TestNoForgeryIsRelayed`, `TestLimitFlags`, `TestStatusPage` | That peers meet the deadline at the default niceness of 10. They run at 1, since `TestFleets/crashes` [missed it on a busy machine](lab-fleets-and-slow-syncs.md). | It only changes their share of a machine that has other work. Limits, seeds and timelines are the same. |
 | The simulator's check that no peer gives up on a sound job | That a misled peer under a seal does not fail. | That is the open bug `seal-fails-stale-peer`, and the night must go on for the other peers to be judged. No drawn night has such a peer. |
 | `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`, formerly marked | That a chunk which was kept on one read is not read again. It may be read once more, and must not have been called saved. | Under a wrong hash only a second read can verify it. `unjudged-saved-is-rebought` stays open, with another marked test. |
-| `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`, formerly marked | Real processes on nginx, and a third night with a new seed. It now runs in fake time. | The second night now has a limit of 30 s, which a busy machine could pass. The old form was run, and the bug no longer shows there. |
+| `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` | Real processes on nginx. It now runs in fake time. | It was moved for a fix that has been undone. It has its mark and its three nights again, and shows the bug. |
+| `TestADatasetStartsOnceItsMissingListHasCome` (new) | That an agent takes a `--files-from` that comes late. Another test wants it refused until a restart. | The agent could keep half of such a list. |
 | `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | At most three folders in all. A fourth is allowed if it is a standby. | A release that returns needs one. |
 | `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees` (new) | That a liar under checksums is failed after 3 tries. It gets 36, as under a seal. It now gets no new seed at all, which is stricter. | An upload under checksums may take as many steps as one under a seal. |
 | `TestAnUnpackedBackupWithNoHistoryIsNoRollback` (new) | Anything on a disk with no times of birth, where it now skips. | [The fix](bug-backup-passes-for-rollback.md) went by change times, so a `chown` undid a rollback. It now needs times of birth. |
@@ -42,7 +32,7 @@ and `TestLinksAndDisksThatStaySlowCostOnlyTime` has slow disks in the simulator.
 | Test | The gap, now closed |
 |---|---|
 | `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` (new) | It gained `--skip-weak-checksums` as it lost its mark. Its own case runs without that again. The member may report a mismatch before it joins. |
-| `TestTheSameCommandFinishesOnceASharedCacheIsPurged` (new) | As it lost its mark, its one failure became two and a lone run. `TestTheSameCommandFinishesAfterOneFailureAndAPurge` has the old case. |
+| `TestFleets`, `TestPlanIsBorneOut` and the lab's other fleets | After a missed deadline their disks were moved to memory. That hid the time of syncs, where one run took 26 s against 13 s for dea0d410, and on tmpfs mete takes other paths. They are back on the disk. |
 | `TestAGroupThatWasShutOutBeforeARollbackStaysOut` (new) | It now changes the owner too, and stops the agent. `TestAChangeOfGroupAloneOutlastsARollbackBesideARunningAgent` has the old case. Both want mode 750 with the new group, since 700 shut that out too. |
 | `TestASealThatComesAfterAStopInMidReadCostsNothingSaved` (new) | It was deleted as a duplicate, but in the other test every answer arrives. It is back. |
 | `TestFieldsHasAllOfAFile` | It allowed a `File` of 112 bytes. It wants 104 again. |
@@ -104,13 +94,14 @@ These tests have gone, or lost their names:
 
 ## Marks that were removed after 70d0f483
 
-In each of these an ordinary test now asserts the marked case, with the exceptions in the tables above.
+Unless the fix was undone, an ordinary test now asserts the marked case, with the exceptions in the tables above.
 
 | State | Bugs |
 |---|---|
-| No mark is left | `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
+| No mark is left | `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected` |
 | No mark is left, and the tests use stand-ins | `vault-on-squashfs-keeps-old` mounts no image. `pause-outlasts-claim` sets the store's claim by hand, and [its entry](bug-pause-outlasts-claim.md) lists late calls that are not covered |
-| The mark has moved to a case that still fails | `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought` |
+| The mark has moved to a case that still fails | `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
+| The fix was undone, its own tests went with it, and the mark is back | `early-checksums-stick`, `purged-cache-still-fails-fleet` |
 
 `TestAnOwnReadOutlastsTheHashThatTiedItsFile` was rewritten as it lost its mark. Its old form was run, and the bug no longer shows there.
 
@@ -118,6 +109,7 @@ In each of these an ordinary test now asserts the marked case, with the exceptio
 
 - `.ci/run` runs the same tests at the same sizes, and the same packages under the race detector. It runs fewer packages at once, and gives more tests a process each.
   So tests meet less load by chance, and the detector sees no race between two tests of a package that uses fake time.
+  Under the detector `internal/fleettest` keeps its files in memory. The last step still runs it on the disk.
 - The simulator's checkers excuse more only on nights with `Misled` peers, and no night of dea0d410 has any.
   On those nights `checkForget` trusts the peer's own ledger as to who is exposed, so it would not notice a wrong count there.
 - The audit has two more checks. It also adds two power cuts to some variants, so their old seeds no longer replay the same night.
