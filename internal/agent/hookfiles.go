@@ -121,7 +121,7 @@ func (h *hook) link(last work, v version) error {
 	case last.in == v:
 		return nil
 	}
-	return linkAll(disk.OS, from, filepath.Join(filepath.Dir(from), v.String()), now.names)
+	return linkAll(state.Fenced(from), from, filepath.Join(filepath.Dir(from), v.String()), now.names)
 }
 
 // survey lists what a version holds beside the dataset, or has beside it if it is one file. A version that has been pruned holds nothing.
@@ -198,6 +198,9 @@ func (h *hook) record(w work) error {
 
 // write replaces the record durably. With no work, it removes it.
 func (h *hook) write(w work) (err error) {
+	if err := h.versions.checkClaim(); err != nil { // and so the command is not started either
+		return err
+	}
 	file, record := filepath.Join(h.versions.dir, hookedFile), w.in.String()
 	for _, name := range w.names {
 		record += "\n" + strconv.Quote(name)

@@ -26,7 +26,7 @@ func OpenBriefly(fsys FS, name string, flag int) (Brief, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rawFile{fd, name}, nil
+	return rawFile{fd, name, o.fence}, nil
 }
 
 // OpenPlain opens one of the machine's files for reading. Anything but a plain file of this size counts as missing.
@@ -44,8 +44,9 @@ func OpenPlain(name string, size int64) (Brief, error) {
 
 // A rawFile is a bare descriptor.
 type rawFile struct {
-	fd   int
-	name string
+	fd    int
+	name  string
+	fence Fence
 }
 
 func (f rawFile) ReadAt(buf []byte, offset int64) (int, error) {
@@ -53,6 +54,9 @@ func (f rawFile) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 func (f rawFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := ask(f.fence); err != nil {
+		return 0, err
+	}
 	return f.transfer("write", unix.Pwrite, data, offset)
 }
 

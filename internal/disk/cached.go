@@ -83,7 +83,7 @@ func openCached(fsys FS, name string) (cachedFile, error) {
 		if unix.Fstat(fd, &st) == nil && st.Nlink > 1 {
 			return nil, unix.Close(fd)
 		}
-		return rawFile{fd, name}, nil
+		return rawFile{fd: fd, name: name}, nil
 	}
 	if info, err := fsys.Stat(name); err != nil || info.Links > 1 {
 		return nil, err

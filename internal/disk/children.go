@@ -33,7 +33,7 @@ func (o osFS) children(folder string) (children []child, err error) {
 			children = appendDirents(children, buf[:n])
 		}
 	})
-	return children, rawFile{fd, folder}.explain("list", err)
+	return children, rawFile{fd: fd, name: folder}.explain("list", err)
 }
 
 func appendDirents(children []child, dirents []byte) []child {

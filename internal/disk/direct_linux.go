@@ -20,7 +20,7 @@ func (f osFile) Direct(bulk bool) (direct *Direct) {
 		}
 		again, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), flags&unix.O_ACCMODE|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		if err == nil {
-			direct = &Direct{osFile{os.NewFile(uintptr(again), f.Name())}, DirectBlock}
+			direct = &Direct{osFile{os.NewFile(uintptr(again), f.Name()), f.fence}, DirectBlock}
 		}
 		return err
 	})

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"mete/internal/event"
 	"mete/internal/protocol/step"
+	"mete/internal/state"
 )
 
 // minFailedLinger is the shortest Linger for a peer that has found the hash wrong.
@@ -39,6 +41,9 @@ func (n *Node) finish() {
 	n.endBilling()
 	n.sums.ForgetSpoilt()
 	n.cfg.DropFormers()
+	if !n.stillHoldsOutput() { // last, as any call to a shared disk may stall until another machine has taken over
+		return
+	}
 	s, t := n.Status(), n.exchange.Totals()
 	n.report(event.Event{Event: event.Done, Digest: published.Digest.String(), Job: fmt.Sprintf("%x", n.job.ID[:16]), Reads: s.Reads, ReadBytes: s.ReadBytes,
 		ReusedBytes: s.ReusedBytes, RecalledBytes: max(published.KeptBytes-n.cfg.Recut, 0),
@@ -46,6 +51,18 @@ func (n *Node) finish() {
 	if n.cfg.Linger >= 0 {
 		n.after(n.cfg.Linger, n.leave)
 	}
+}
+
+// stillHoldsOutput fails the run if it has lost the output's lock, since it then cannot tell what is there.
+func (n *Node) stillHoldsOutput() bool {
+	folder, err := state.FolderOf(nil, n.cfg.Out)
+	if err = cmp.Or(err, folder.CheckLock()); err != nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.done = false
+		n.fail(step.Fail{Err: err})
+	}
+	return err == nil
 }
 
 // fail reports at once that the job cannot succeed. If the other peers need this one's pieces

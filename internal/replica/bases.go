@@ -101,7 +101,7 @@ func (r *Replica) dropFalseRepairs(ctx context.Context) error {
 	for file, f := range r.Job.Files {
 		_, staged, err := present(repairs.path(file))
 		if staged && !f.Seal && !repairs.matches(ctx, file) && output.matches(ctx, file) {
-			err = disk.OS.Remove(repairs.path(file))
+			err = state.Fenced(r.out).Remove(repairs.path(file))
 		}
 		if err != nil {
 			return err

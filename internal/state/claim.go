@@ -79,11 +79,9 @@ func (s Folder) claim(ctx context.Context, self claimant, waiting func()) (Name,
 	for {
 		// Each makes its own before it lists the others, so of two that start together, at least one sees the other.
 		own := self.newName()
-		f, err := s.FS.OpenFile(s.Path(own), os.O_RDWR|os.O_CREATE|os.O_EXCL)
-		if err != nil {
+		if err := s.touch(own); err != nil {
 			return "", err
 		}
-		f.Close() // it is empty
 		names, err := s.FS.ReadDir(s.Dir)
 		others := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, claimPrefix) || name == string(own) })
 		if err == nil && len(others) == 0 {
@@ -106,7 +104,16 @@ func (s Folder) claim(ctx context.Context, self claimant, waiting func()) (Name,
 	}
 }
 
-// awaitLapse returns nil once a claim is gone, or has stood still for claimLife. It compares no clocks.
+// touch makes an empty file, unless there is one of that name.
+func (s Folder) touch(name Name) error {
+	f, err := s.FS.OpenFile(s.Path(name), os.O_RDWR|os.O_CREATE)
+	if err == nil {
+		f.Close()
+	}
+	return err
+}
+
+// awaitLapse returns nil once a claim is gone, or has stood still for claimLife, which it notes for AfterLapse. It compares no clocks.
 func (s Folder) awaitLapse(ctx context.Context, claim Name, waiting func()) error {
 	first, err := s.readClaim(claim)
 	for waited := time.Duration(0); err == nil && waited < claimLife; waited += claimPoll {
@@ -121,7 +128,23 @@ func (s Folder) awaitLapse(ctx context.Context, claim Name, waiting func()) erro
 			return disk.ErrLocked
 		}
 	}
-	return unlessMissing(err)
+	if err != nil {
+		return unlessMissing(err)
+	}
+	return cmp.Or(s.touch(Lapsed), s.FS.SyncDir(s.Dir))
+}
+
+// AfterLapse calls shutOut if a claim on the output has lapsed since that last succeeded. The caller holds the lock.
+func (s Folder) AfterLapse(shutOut func() error) error {
+	if l := lockCovering(s.Out); l != nil { // an agent has one for all its versions
+		s = At(s.FS, l.Out)
+	}
+	if _, lapsed, err := disk.Stat(s.FS, s.Path(Lapsed)); !lapsed {
+		return err
+	} else if err := shutOut(); err != nil {
+		return err
+	}
+	return s.Remove(Lapsed)
 }
 
 // readClaim returns something that each renewal changes. It opens the file first, which makes NFS ask its server.
@@ -137,6 +160,7 @@ func (s Folder) readClaim(claim Name) (string, error) {
 // renew changes both the bytes and the time of a claim, since a full disk takes no bytes, and some disks keep no times.
 // It fails only if the claim cannot be opened. One that cannot be changed may lapse, which the next call finds.
 func (s Folder) renew(claim Name) error {
+	s.FS = disk.Fenced(s.FS, nil) // which calls this
 	f, err := s.FS.OpenFile(s.Path(claim), os.O_RDWR)
 	if err != nil {
 		return err

@@ -54,9 +54,11 @@ type heldLock struct {
 	claim        Name
 	stopRenewing func()
 	renewed      atomic.Pointer[time.Time] // when the last renewal that succeeded began
+	released     atomic.Bool
 }
 
 func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
+	s.FS = disk.Fenced(s.FS, nil) // an earlier claim may have been forfeited
 	file, err := s.FS.Lock(s.Path(LockFile))
 	if err != nil || !disk.Real(s.FS) { // simulated disks share their paths
 		return file, err
@@ -86,6 +88,16 @@ func (l *heldLock) addClaim(ctx context.Context, self claimant, waiting func()) 
 
 func (l *heldLock) Close() error {
 	heldLocks.CompareAndDelete(l.Out, l)
+	return l.release()
+}
+
+// Forfeit lets go of a lock, for a process that runs on. Until the lock is closed or taken again, CheckLock fails, and so does the fence of a claim.
+func Forfeit(lock io.Closer) { _ = lock.(*heldLock).release() }
+
+func (l *heldLock) release() error {
+	if l.released.Swap(true) {
+		return nil
+	}
 	if l.withdraw != nil {
 		l.withdraw()
 	}
@@ -124,21 +136,10 @@ func lockCovering(out string) *heldLock {
 	return l
 }
 
-// A claimFence is the disk.Fence of an output. A pause can come at any step, and outlast the claim.
-type claimFence string
-
-// Check looks at the disk only if a renewal is overdue. It goes by both clocks, since the steady one stops while a machine sleeps.
-func (out claimFence) Check() error {
-	if l := lockCovering(string(out)); l != nil && l.claim != "" {
-		if at := l.renewed.Load(); at == nil || max(time.Since(*at), time.Since(at.Round(0))) > 2*claimRenewal {
-			return l.check()
-		}
-	}
-	return nil
-}
-
 func (l *heldLock) check() error {
-	if l.claim != "" {
+	if l.released.Load() {
+		return fmt.Errorf("the lock of %s was lost, so %w", l.Out, ErrLockLost)
+	} else if l.claim != "" {
 		began := time.Now()
 		err := l.renew(l.claim)
 		if err == nil {
@@ -147,6 +148,7 @@ func (l *heldLock) check() error {
 		if !isGone(err) {
 			return err
 		}
+		l.renewed.Store(nil)
 		return fmt.Errorf("the claim on %s is gone, as after a pause of %v, so %w", l.Out, claimLife, ErrLockLost)
 	}
 	if info, exists, err := disk.Stat(l.FS, l.Path(LockFile)); err != nil || exists && info.ID == l.fileID {

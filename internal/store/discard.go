@@ -52,6 +52,10 @@ func Discard(fsys disk.FS, out string, p Policy) error {
 		return err
 	}
 	h.policy, h.reserved = p, true
+	return h.discard()
+}
+
+func (h home) discard() (err error) {
 	if err := h.folder().Create(); err != nil {
 		return err
 	}
@@ -61,9 +65,10 @@ func Discard(fsys disk.FS, out string, p Policy) error {
 	if err := h.salvageRepairs(); err != nil {
 		return err
 	}
-	restore := h.fs.Unprotect(h.out)
-	err = h.fs.Move(h.out, h.path(state.Replaced))
-	if restore(); err != nil && !disk.Missing(err) {
+	if err = h.throughGate(home.takeDown); disk.Full(err) && !errors.Is(err, disk.ErrBroken) { // a gate needs the room that this is to make
+		err = h.takeDown()
+	}
+	if err != nil {
 		return err
 	}
 	if err := h.folder().SyncNames(); err != nil {
@@ -73,4 +78,13 @@ func Discard(fsys disk.FS, out string, p Policy) error {
 		return err
 	}
 	return h.folder().Destroy()
+}
+
+// takeDown moves the output, if there is one, among the replaced.
+func (h home) takeDown() error {
+	defer h.fs.Unprotect(h.out)()
+	if err := h.fs.Move(h.out, h.path(state.Replaced)); !disk.Missing(err) {
+		return err
+	}
+	return nil
 }
