@@ -132,6 +132,22 @@ func TestALargeFileNeedsNoRoomForANewTime(t *testing.T) {
 	equal(t, "set aside", len(at.setAside()), 0)
 }
 
+func TestASmallFileNeedsNoRoomForANewTime(t *testing.T) {
+	t.Parallel()
+	at, mem := inMemory(t)
+	version := func(v string, time int64) *job {
+		j := newJob(v, dataset.File{Name: "small", Size: 1 << 19, ModTime: time})
+		j.layout, _ = dataset.NewLayout(j.layout.Files, 1<<19, 1)
+		return j
+	}
+	first, next := version("1", second), version("2", 2*second)
+	at.finish(first)
+	mem.SetLimit(mem.Used() + 1<<18)
+	at.followOn(next, filepath.Join(at.out, "small"), "")
+	at.checkTimes(next)
+	equal(t, "files in doubt", at.reclaim(), 0)
+}
+
 // Times are no part of a job, and earlier releases set none.
 func TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers(t *testing.T) {
 	t.Parallel()
