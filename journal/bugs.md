@@ -528,7 +528,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
 - [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
+- [lapsed-machine-acts-on](bug-lapsed-machine-acts-on.md): A machine that had lost a shared output still said done, wrote and pruned
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
+- [late-call-outlasts-claim](bug-late-call-outlasts-claim.md): On a shared disk, a call that is under way can outlast its claim (open)
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
 - [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
 - [late-list-jams-dataset](bug-late-list-jams-dataset.md): A dataset whose list was missing at the agent's start never synced
@@ -584,6 +586,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (open, at least in part)
 - [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
+- [new-times-fill-tight-disk](bug-new-times-fill-tight-disk.md): A rerun after a late seal found the disk full, though no byte had changed
 - [next-dataset-strands-join-node](bug-next-dataset-strands-join-node.md): A node was held by its peers' next `get`, and then missed that dataset
 - [next-get-deadlocks-fleet](bug-next-get-deadlocks-fleet.md): A fleet that ran two `get`s in turn deadlocked if one member was late
 - [next-seal-drops-saved](bug-next-seal-drops-saved.md): A seal with another piece size dropped saved chunks

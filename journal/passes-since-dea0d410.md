@@ -45,9 +45,9 @@ Each pass was by a model tester that had written none of the code, on the real p
 - Checksums and seals that are stored with gzip encoding are refused on some object stores.
 - Five of 63 fleets raised alarms that were not traced.
 - Seats whose credit an earlier job had spent gained only every 20 to 30 s, and were not seen to finish.
-- A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed.
-- One paused agent may have said `done` after another machine took over its output.
-- A paused machine's late removal, pruning or write on a shared output is not fenced, though its publishing is.
+- A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed. A cause that fits is [mended](bug-new-times-fill-tight-disk.md).
+- One paused agent may have said `done` after another machine took over its output. That showed, and is [mended](bug-lapsed-machine-acts-on.md).
+- A paused machine's late removal, pruning or write on a shared output was not fenced, though its publishing was. [Part of that](bug-late-call-outlasts-claim.md) remains.
 - Seeds 213 and 232 of the test of saved chunks fail. CI does not run them.
 - `internal/fleettest` failed once with a sealed peer stuck at 69%. The test's name was lost, and it has not recurred.
 
