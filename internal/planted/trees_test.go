@@ -4,7 +4,7 @@ package planted
 var inTrees = []mutant{
 	{"a late time is not checked again", "store/times.go", "\t\tt.noteRetimed(file)\n", "",
 		"store.TestALateTimeHidesNoWrite", "is not checked again"},
-	{"a file with another time is linked", "store/sharing.go", "return hasTime(info, f) || f.Size", "return true || f.Size",
+	{"a file with another time is linked", "store/sharing.go", "return hasTime(info, f) || info.Links", "return true || info.Links",
 		"store.TestANewTimeNeverReachesAnOlderVersion", "not the source's"},
 	{"a new time hides a user's edit", "store/times.go", "e.Modified = now.Modified; e.Changed == info.Changed {", "e.Modified = now.Modified; true {",
 		"store.TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers", "files in doubt"},
