@@ -67,14 +67,15 @@ func NotedOwnChunks(records [][]byte) map[Cut]OwnChunks {
 	return all
 }
 
-// noteOwnChunks records which chunks of a piece that is being written are the same as this peer's spot checks and own partials.
-func (d *Depot) noteOwnChunks(p store.Piece, data []byte) {
+// noteOwnChunks records which chunks of a piece that is being written are the same as this peer's spot checks, own partials,
+// or reads of a pack's members in an earlier job. roots are those of the members.
+func (d *Depot) noteOwnChunks(p store.Piece, data []byte, roots []dataset.Hash) {
 	if !KeepsOwnChunks(d.job) {
 		return
 	}
 	layout := d.job.Layout
 	at := layout.Piece(p.Index)
-	var own OwnChunks
+	own := d.ownMembers(p.Index, roots)
 	d.mu.Lock()
 	partials := d.partials[p.Index]
 	for nth := 0; nth < at.Chunks && len(d.chunks) > 0; nth++ {
@@ -99,6 +100,23 @@ func (d *Depot) noteOwnChunks(p store.Piece, data []byte) {
 		}
 	}
 	NoteOwnChunks(d.Store, Cut{p.Index, p.Root}, own)
+}
+
+// ownMembers returns the chunks of those members of a pack that this peer read in an earlier job, given the root of each.
+func (d *Depot) ownMembers(piece int, roots []dataset.Hash) (own OwnChunks) {
+	if d.earlier == nil || roots == nil {
+		return nil
+	}
+	first := d.job.Layout.Piece(piece).FirstChunk
+	for e := range d.job.Layout.Extents(piece) {
+		if d.earlier.Own(e.File, roots[0]) {
+			for n := range e.Chunks {
+				own.Add(int(e.FirstChunk-first) + n)
+			}
+		}
+		roots = roots[1:]
+	}
+	return own
 }
 
 // noteServed records which chunks the vault gave a Reading, if it had others from other peers.

@@ -4,7 +4,7 @@ import "mete/internal/job"
 
 // A piece that came from other peers may have chunks that the vault has served this peer too: in a read that was called off, or as a
 // spot check. The journal keeps their hashes. Those prove nothing about the piece, and the running job makes no use of them.
-// But where the settled piece has the very same bytes, a later job that trusts no peer may keep them.
+// But where the stored piece has the very same bytes, a later job that trusts no peer may keep them.
 
 // keepServed records that the vault gave this peer data, which lies at this offset of a piece.
 func (d *Depot) keepServed(piece, offset int, data []byte) {
@@ -28,16 +28,33 @@ func (d *Depot) KeepServed(r *Reading, data []byte) {
 	}
 }
 
-// AddServed adds what keepServed has recorded in the settled pieces, as if KeepOwnRemnant had, unless the job has let go of their reads.
-func (rs Remnants) AddServed(j *job.Job, records [][]byte, settled func(piece int) bool) {
-	d, gone := forReplay(j), forgotten(j, records)
+// EndUnproved ends a Reading that is Unproved, and has given data. The next Reading of
+// its piece asks the vault for all of it, but later jobs can still tell which chunks this peer had read.
+func (d *Depot) EndUnproved(r *Reading, data []byte) {
+	d.End(r)
+	d.mu.Lock()
+	own := Remnants{r.Piece: d.partials[r.Piece]}.OnlyOwn()
+	d.mu.Unlock()
+	d.Forget(r.Piece, r.Piece+1)
+	for _, kept := range own[r.Piece] {
+		kept.keep(d.Store, servedRecord)
+	}
+	d.KeepServed(r, data)
+	d.Discard(r)
+}
+
+// AddServed adds what keepServed has recorded in some pieces, as if KeepOwnRemnant had, unless the job has since let go of their reads.
+func (rs Remnants) AddServed(j *job.Job, records [][]byte, wanted func(piece int) bool) {
+	d := forReplay(j)
 	for _, record := range records {
 		if len(record) > 0 && record[0] == servedRecord {
 			d.recoverPartial(ownRunRecord, record[1:])
+		} else if len(record) > 0 && record[0] == forgetRecord {
+			d.replay([][]byte{record})
 		}
 	}
 	for piece, served := range d.partials {
-		if settled(piece) && !gone[piece] {
+		if wanted(piece) {
 			rs[piece] = append(rs[piece], served...)
 		}
 	}

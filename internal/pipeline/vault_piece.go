@@ -114,8 +114,7 @@ func (v *Vault) finish(r *pieceRead) {
 	}
 	v.onDisk.Add(1)
 	if read.Unproved = r.Unproved(); read.Unproved {
-		v.depot.Discard(r.Reading)
-		v.depot.Forget(r.Piece, r.Piece+1)
+		v.depot.EndUnproved(r.Reading, read.Data)
 	} else {
 		v.depot.NoteOwnRead(r.Reading, read.Data)
 		v.depot.LogPiece(r.Piece, read.Root)

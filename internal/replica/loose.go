@@ -27,6 +27,9 @@ func (h *importer) takeLoose(bases []*Replica, p depot.Policy) error {
 			continue
 		}
 		heirs := base.heirsOfReads(h.job, p, bases)
+		if first, end := h.job.Pages(); first < end && h.sharesTable(base) && heirs != nil {
+			heirs[len(base.Job.Files)-1] = len(h.job.Files) - 1
+		}
 		for _, old := range slices.Sorted(maps.Keys(loose)) {
 			at := base.Job.Layout.Chunk(old)
 			file, ok := heirs[at.File]

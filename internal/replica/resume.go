@@ -11,7 +11,7 @@ import (
 )
 
 // resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
-// for more than its saved pieces: for the beginnings of others, for spot checks, for what a slow sync had only logged, and for the seal's table.
+// for more than its saved pieces: for the beginnings of others, for spot checks, and for what a slow sync had only logged.
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
 func (h *importer) resume(bases []*Replica, policy depot.Policy) error {
 	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Finished() || r.Job.ID == h.job.ID })
@@ -35,16 +35,12 @@ func (h *importer) resumeFrom(self *Replica, bases []*Replica, policy depot.Poli
 	if err != nil && !disk.Missing(err) {
 		return err
 	}
-	err = depot.Resume(h.store, h.job, self.out, wanted, func(piece int) ([]byte, error) {
+	return depot.Resume(h.store, h.job, self.out, wanted, func(piece int) ([]byte, error) {
 		if h.held[piece] {
 			return nil, nil
 		}
 		return self.inPlace(piece, table)
 	})
-	if err != nil {
-		return err
-	}
-	return h.takeTable(self, table)
 }
 
 // resumeFinished is for a job that was done in the copy that stands at the output, as itself or as a guest. Its fleet may have
@@ -67,34 +63,14 @@ func (h *importer) resumeFinished(bases []*Replica) error {
 	for _, note := range notes {
 		depot.KeepRecord(h.store, note)
 	}
-	table, err := store.ReadTable(self.out)
-	if err != nil && !disk.Missing(err) {
-		return err
-	}
-	return h.takeTable(self, table)
-}
-
-// takeTable takes the pages that an earlier self had settled.
-func (h *importer) takeTable(self *Replica, table []byte) error {
-	for piece, end := h.job.Pages(); piece < end; piece++ {
-		page, _ := self.inPlace(piece, table)
-		if root := self.settled[piece]; page != nil && !h.held[piece] && h.job.Root(piece, page) == root {
-			if err := h.store.WritePiece(store.Piece{Index: piece, Root: root, Settled: true}, page); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return h.takePagesOf(self)
 }
 
 // inPlace returns whatever lies in a piece's place, or nil if that is lost. An error says nothing of it.
 func (r *Replica) inPlace(piece int, table []byte) ([]byte, error) {
 	at := r.Job.Layout.Piece(piece)
 	if r.Job.Files[at.File].Seal {
-		if end := at.Offset + int64(at.Size); end <= int64(len(table)) {
-			return table[at.Offset:end], nil
-		}
-		return nil, nil
+		return pageIn(table, at), nil
 	}
 	data := make([]byte, at.Size)
 	for e := range r.Job.Layout.Extents(piece) {

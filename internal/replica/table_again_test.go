@@ -1,27 +1,42 @@
 package replica
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
-func TestASavedPageOfASealOutlastsANewRoster(t *testing.T) {
+func TestAPageOfASealOutlastsANewRoster(t *testing.T) {
 	t.Parallel()
-	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, underSeal(20, "1"))
+	j := newJob(t, underSeal(20, "1"))
 	page, _ := j.Pages()
-	p, _ := truth(j, page)
+	p, data := truth(j, page)
 	sealed := func(s *job.Spec) { underSeal(20, "1")(s); s.SealPages[0] = p.Root }
-	j = newJob(t, sealed)
-	work(t, out, j, func(d *depot.Depot) { write(t, d, j, page, page+1) })
-	_, err := Import(t.Context(), out, newJob(t, func(s *job.Spec) { sealed(s); s.Peers++ }), depot.Policy{}, nil)
-	var broken error
-	if check(t, err); !open(t, out).hasSettled(page) {
-		broken = errors.New("the page must be fetched again")
+	j, next := newJob(t, sealed), newJob(t, func(s *job.Spec) { sealed(s); s.Peers++ })
+	after := func(paid func(*depot.Depot)) (out string) {
+		out = filepath.Join(t.TempDir(), "out")
+		work(t, out, j, paid)
+		_, err := Import(t.Context(), out, next, depot.Policy{}, nil)
+		check(t, err)
+		return out
 	}
-	knownbug.Expect(t, "new-roster-rebuys-seal-pages", broken)
+
+	if out := after(func(d *depot.Depot) { check(t, d.WritePiece(p, data)) }); !open(t, out).hasSettled(page) {
+		t.Error("the page must be fetched again")
+	}
+	if out := after(func(d *depot.Depot) { check(t, d.WritePiece(p, make([]byte, len(data)))) }); open(t, out).hasSettled(page) {
+		t.Error("a damaged page is taken")
+	}
+	out := after(func(d *depot.Depot) {
+		r := d.Begin(page)
+		r.Arrived(copy(r.Data, data[:3*j.ChunkSize]))
+		d.Abandon(r)
+	})
+	work(t, out, next, func(d *depot.Depot) {
+		if served := (&chain{T: t}).read(d, next, page); len(served) != j.Layout.Piece(page).Chunks-3 {
+			t.Errorf("it reads chunks %v, where it had read the page's first three", served)
+		}
+	})
 }

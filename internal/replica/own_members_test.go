@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
+	t.Parallel()
+	out, policy := filepath.Join(t.TempDir(), "out"), depot.Policy{Host: "vault"}
+	night := func(version string, rule func(*job.Spec), do func(*job.Job, *depot.Depot)) {
+		j := newJob(t, func(s *job.Spec) {
+			s.Files = []dataset.File{{Name: "a", Size: 10, Version: "1"}, {Name: "b", Size: 10, Version: version}}
+			s.Packed, s.PackChunks = true, 10
+			rule(s)
+		})
+		imported, err := Import(t.Context(), out, j, policy, nil)
+		check(t, err)
+		workUnder(t, out, j, policy, func(d *depot.Depot) { d.FindIn(imported.Earlier); do(j, d) })
+	}
+	finish := func(j *job.Job, d *depot.Depot) {
+		data := slices.Concat(content(j.Files[0]), content(j.Files[1]))
+		check(t, d.WritePiece(store.Piece{Root: j.Root(0, data), Settled: true}, data))
+		write(t, d, j, 1, j.Layout.Pieces())
+		_, err := d.Sync()
+		check(t, errors.Join(err, d.Publish()))
+	}
+	night("1", byDirectRule, finish)
+	night("2", func(s *job.Spec) {
+		s.Rule, s.SealPages = job.Seal, []dataset.Hash{{1}}
+		s.Files = append(s.Files, dataset.File{Name: "seal", Size: 64, Seal: true})
+	}, finish)
+	night("2", byDirectRule, func(_ *job.Job, d *depot.Depot) {
+		if kept := d.Salvaged(0); len(kept) != 1 || kept[0] == nil {
+			t.Errorf("it keeps %v, where it had itself read the first file alone", kept)
+		}
+	})
+}
