@@ -106,7 +106,7 @@ func (p *payment) charge(chunks int) error {
 	err := p.pending.charge(chunks)
 	if err == nil {
 		p.refundable += chunks
-	} else if most == 0 {
+	} else if most == 0 && p.pending.chargeUnnamed(chunks) != nil {
 		m.unwritten += int64(chunks)
 	}
 	return p.uncounted(err)

@@ -38,9 +38,14 @@ func (t pendingReads) charge(chunks int) error {
 	return err
 }
 
+// chargeUnnamed is charge for a full disk. It has no room for the name of the data, so the reads then count for any.
+func (t pendingReads) chargeUnnamed(chunks int) error {
+	return state.Bytes(state.Name(t.name)).WriteZeros(t.out, t.count()+int64(chunks))
+}
+
 func (t pendingReads) count() int64 {
 	marks, _ := state.Bytes(state.Name(t.name)).Read(t.out)
-	marks = bytes.TrimPrefix(marks, t.data[:]) // earlier releases named no data
+	marks = bytes.TrimPrefix(marks, t.data[:]) // chargeUnnamed names no data, nor did earlier releases
 	if slices.ContainsFunc(marks, func(b byte) bool { return b != 0 }) {
 		return 0
 	}

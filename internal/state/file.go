@@ -104,6 +104,16 @@ func (f File[T]) Write(out string, v T) error {
 	return disk.Explain(s.WriteMemo(f.name, Memo{Body: body}))
 }
 
+// WriteZeros replaces a bare file with so many zeros. They take no block, so a full disk mostly allows it.
+func (f File[T]) WriteZeros(out string, count int64) error {
+	s, err := FolderOf(disk.OS, out)
+	if err != nil {
+		return err
+	}
+	path := s.Path(f.name)
+	return disk.Replace(s.FS, path, path+disk.TempSuffix, func(to disk.File) error { return to.Truncate(count) })
+}
+
 // Remove removes the file, if it is there.
 func (f File[T]) Remove(out string) error {
 	s, err := FolderOf(disk.OS, out)
