@@ -78,19 +78,3 @@ func TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads(t *testing.T) {
 		knownbug.Expect(f.T, "united-copy-is-rebought", broken)
 	})
 }
-
-func TestANodeWithNoRosterFinishesAfterARepeatedUpload(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		s, nodes := newGateway(f), f.Joiners(4)
-		for _, p := range nodes[1:] {
-			s.start(p, "get", "--members", "4", "--linger", "1h")
-		}
-		nodes[1:].AwaitDone()
-		s.put("a", s.uploaded)
-		var broken error
-		if s.start(nodes[0], "get", "--members", "4", "--timeout", "2m"); Until(nodes[0].Exited) && nodes[0].Count(DoneEvent) == 0 {
-			broken = errors.New("it waits beside nodes that have the same bytes")
-		}
-		knownbug.Expect(f.T, "midsync-reupload-strands-member", broken)
-	})
-}

@@ -15,22 +15,6 @@ import (
 	"mete/internal/source/sourcetest"
 )
 
-// The upload makes a new version, in which the member's get takes no part.
-func TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		s, follower := newGateway(f), f.Followers(1)[0]
-		s.start(f.Peers[0], "get", stay...).Await(DoneEvent)
-		s.put("a", s.uploaded)
-		s.start(follower, "get")
-		var broken error
-		if !Until(func() bool { return follower.Count(DoneEvent) > 0 }) {
-			broken = errors.New("it waits beside a member that has the same bytes")
-			follower.Await(`"mismatch"`)
-		}
-		knownbug.Expect(f, "midsync-reupload-strands-member", broken)
-	})
-}
-
 // With no roster, the new runs have never seen it in a seat.
 func TestAHolderThatIsCutOffAcrossAReleaseIsWaitedFor(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
@@ -11,27 +12,44 @@ import (
 	"mete/internal/resolve"
 )
 
-// A time of writing may be part of a job's name. So a member that starts after the same bytes were uploaded again has
+// A time of writing may be part of a job's name. So a node that starts after the same bytes were uploaded again has
 // another job than the peers that stay for it. They join it, and the fleet reads those objects again.
 
 // ErrRewritten ends a Run that follows the vault, as ErrResealed does.
 var ErrRewritten = errors.New("some objects were written again under their ETags; joining the peers that have seen that")
 
-// awaitRewrite returns a listing whose files differ from j's only in their times of writing, or nil when ctx ends.
-// It asks the vault only once it is prompted, and then at doubling gaps, so liars can prompt only a few looks.
-func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, prompted func() bool) *resolve.Listing {
-	timed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Timed })
-	alike := func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) }
-	for gap := leastGap; timed && backoff.Sleep(ctx, gap) == nil; {
-		if !prompted() {
+// awaitRewrite returns what rewritten finds, or nil when ctx ends. met counts the other versions that nodes have shown.
+// Each new one prompts a look, which is followed up since a listing may lag. Both kinds of gap double, so liars can prompt only a few looks.
+func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, met func() int) *resolve.Listing {
+	var looked time.Time
+	known, prompts, followUps := 0, 0, 0
+	due := func(earlier int) bool { return time.Since(looked) >= backoff.Doubled(leastGap, Never, earlier) }
+	for backoff.Sleep(ctx, leastGap) == nil {
+		switch count := met(); {
+		case count > known && due(prompts):
+			known, prompts, followUps = count, prompts+1, 1
+		case count > 0 && due(followUps):
+			followUps++
+		default:
 			continue
 		}
-		gap = backoff.Doubled(gap, Never, 1)
-		l, err := r.Look(ctx)
-		if err == nil && l.Seal == nil && slices.EqualFunc(l.Files, r.Listing.Files, alike) && !slices.EqualFunc(l.Files, r.Listing.Files, dataset.File.Same) {
-			return &l
+		if l := r.rewritten(ctx, j); l != nil {
+			return l
 		}
+		looked = time.Now()
 	}
-	<-ctx.Done()
 	return nil
+}
+
+// rewritten looks at the vault again, if times of writing are part of j's name. It returns the listing if only those have changed.
+func (r *Runner) rewritten(ctx context.Context, j *job.Job) *resolve.Listing {
+	if !slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Timed }) {
+		return nil
+	}
+	alike := func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) }
+	l, err := r.Look(ctx)
+	if err != nil || l.Seal != nil || !slices.EqualFunc(l.Files, r.Listing.Files, alike) || slices.EqualFunc(l.Files, r.Listing.Files, dataset.File.Same) {
+		return nil
+	}
+	return &l
 }
