@@ -8,9 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"mete/internal/fleet"
 	"mete/internal/knownbug"
 	"mete/internal/source/sourcetest"
 )
@@ -110,20 +108,7 @@ func TestAFollowerFinishesThoughAMemberIsAddedOnceMostHaveLeft(t *testing.T) {
 // One new key is enough if the finished follower's quorum had the old one. With three, that is sure.
 func TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(100, "a"))
-		followers := f.Followers(2)
-		away, finished := followers[0], followers[1]
-		away.Get("--faults", "byzantine", "--join", finished.Name+":7946").Await(`"event":"start"`)
-		f.Net.Pause(away.Name)
-		finished.Get(append(stay, "--faults", "byzantine", "--listen", ":7946")...)
-		f.Peers.Get("--faults", "byzantine")
-		finished.AwaitDone()
-		f.Peers.AwaitExit(0)
-		for _, p := range f.Peers[1:] {
-			f.Edit("rekey", p.Name)
-		}
-		time.Sleep(fleet.RefreshEvery + time.Second)
-		f.Net.Heal()
+		away := awayAcrossRekey(f, f.Peers[1:])
 		var broken error
 		if !Until(func() bool { return away.Count(DoneEvent) > 0 }) {
 			broken = errors.New("it waits beside a follower that has the data")

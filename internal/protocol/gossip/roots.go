@@ -30,7 +30,9 @@ type paging struct {
 }
 
 // seeksEndorsement reports whether this peer has a use for any member's farewell.
-func (g *Gossip) seeksEndorsement() bool { return g.usesClaims() && !g.View.Convincing() }
+func (g *Gossip) seeksEndorsement() bool {
+	return g.usesClaims() && (!g.View.Convincing() || g.View.LacksSpareEndorser())
+}
 
 // sparesClaims reports whether claims should wait, since this peer can expect to need none.
 func (g *Gossip) sparesClaims() bool {

@@ -28,6 +28,9 @@ func (v *View) Backed(i int, root dataset.Hash) bool {
 // Convincing reports whether this node's farewells would make the list of roots sure at any other node.
 func (v *View) Convincing() bool { return v.endorsers > v.Job.Liars }
 
+// LacksSpareEndorser reports whether this is a follower that would convince nobody once a key is retired. It may outlast all the members.
+func (v *View) LacksSpareEndorser() bool { return v.Follows() && v.endorsers <= v.Job.Liars+1 }
+
 func (s *State) countEndorsers() {
 	s.endorsers = 0
 	for _, f := range s.farewells {
