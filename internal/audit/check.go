@@ -431,6 +431,9 @@ func (h *history) beginJob(id string) {
 		clear(h.run.fresh)
 		d.served, d.reads, d.atStake = map[int]bool{}, 0, nil
 	}
+	if id != d.job && slices.Contains(h.versions, h.output.Text) { // the last job finished, even if it was stopped before it could say so
+		d.counted = 0
+	}
 	d.job, h.run.named = id, true
 	h.judgeEarlyReads()
 }

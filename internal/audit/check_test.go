@@ -157,3 +157,24 @@ func TestSharesNothingWithMete(t *testing.T) {
 		}
 	}
 }
+
+func TestACountStartsAfreshOnlyWithANewJobOnAPublishedCopy(t *testing.T) {
+	for _, c := range []struct {
+		output, nextJob string
+		count           int
+		broken          bool
+	}{
+		{"", "first", 2, false},
+		{"", "first", 1, true},
+		{"", "second", 0, true},
+		{"true", "first", 0, true},
+		{"true", "second", 0, false},
+	} {
+		broken := brokenBy(terms, "launch", slices.Concat(
+			[]Entry{{Kind: Launched}, {Kind: Job, Text: "first"}}, served(6, 7),
+			[]Entry{{Kind: Output, Text: c.output}, {Kind: Job, Text: c.nextJob}, {Kind: Counted, N: c.count}})...)
+		if slices.Contains(broken, TrueCount) != c.broken {
+			t.Errorf("%+v breaks %v", c, broken)
+		}
+	}
+}
