@@ -10,6 +10,6 @@
 
 **Cost.** A follower of a large fleet takes longer to report a wrong hash, since it must hear from more members. If the failed members' machines vanish first, and refuse no calls, it waits and says that they seem to be gone.
 
-**Left.** stale-node-fails-in-restart, from a later tester: a follower still fails if the sound members are down for over 30 s, with ports that refuse it. It sees the same when they have all blamed the seal and exited, and it must then fail too.
+**Later.** Another tester found stale-node-fails-in-restart: a follower still failed if the sound members were down for over 30 s, with ports that refused it. Now [the stale member does not fail](bug-seal-fails-stale-peer.md), so the follower has no failure to follow.
 
-**Test.** `TestOneNodeThatBlamesASoundSealFailsNoOther` and `TestHoldersWaitForVacantSeatsBesideAFailedNode`. `TestAFollowerOutwaitsARestartOfAllButAStaleMember` is expected to fail.
+**Test.** `TestOneNodeThatBlamesASoundSealFailsNoOther`, `TestHoldersWaitForVacantSeatsBesideAFailedNode` and `TestAFollowerOutwaitsARestartOfAllButAStaleMember`.

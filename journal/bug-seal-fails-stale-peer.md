@@ -6,13 +6,20 @@
 
 **Cause.** Two reads that missed the seal ended the job.
 
-**Fix.** If every file has a hash too, such a member reports the piece and waits for the fleet's copy. It blames the seal once k-f members have reported a misfit, or after a standstill of 30 s.
-The others read a reported piece, so they either deliver it or report it too.
+**First fix.** If every file had a hash too, such a member waited for the fleet's copy, but only until a standstill of 30 s. So a vault outage or a restart of the others still failed it, and a seat's holder failed at once.
 
-**Cost.** With hashes, a wrong seal is reported later: by up to a minute in a large fleet, or where too few members are running.
+**Fix.** Under any seal, with a roster or with seats, the member complains, stops reading, and takes the piece from its fleet. [The complaints of others](../docs/design/misled-peers.md#under-a-seal) decide whether the seal is wrong.
+Only complaints of this run count, since the reports on record outlive the fault that caused them.
+3,000 new simulated nights kept every promise: 2,300 with stale members, seats or followers, and 700 with a wrong seal. No stale member failed a right seal in them.
 
-**Left.** With no hash the peer still fails at once. It sees the same if the file has changed under its ETag and the seal is stale. It would then say `done` with bytes that it has seen the vault contradict twice, on the seal's word alone.
-And a standstill of the fleet can still end the wait too soon. That happened in one of 100 simulated nights that had a stale cache or a wrong seal. A later tester showed it with a member that started 50 s before the rest.
-The holder of a seat also fails at once, since it hears no reports and would read its whole share twice meanwhile. So does a member whose hashes only the vault has. The failure is clear, and loses nothing.
+**A wrong step.** At first agents under `--seal` waited too. Their tries then fell out of step, and one that was waiting missed the purge of the cache, as `TestAgentsWaitOutAStaleCache` showed. They still end a try at once, and finish in the next.
 
-**Test.** `TestAPeerBehindAStaleCacheFinishesUnderASealAndAHash` and `TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet`. `TestAPeerBehindAStaleCacheFinishesUnderASeal` is expected to fail.
+We had feared that, with no hash, the member would say `done` on the seal's word alone. But so does every peer that never read that piece.
+
+**Cost.** A wrong seal is reported later. That is a round trip in a small fleet, and one or two rounds of visits in a large one or with seats. It is 30 to 40 s where too few members are running.
+
+**Left.** stale-peer-fails-alone: a stale member still fails if it starts over 30 s before every other. A member that is run alone under a wrong seal sees just the same, and dea0d410 promised it an error.
+Two stale members can fail likewise, if the rest go away before delivering a first piece. The failure is clear, loses nothing, and fails no sound member.
+
+**Test.** `TestAPeerBehindAStaleCacheFinishesUnderASeal` failed before. `TestDrawnNightsWithStalePeersUnderASeal` draws faults around such members, and `TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet` keeps the error.
+`TestAStalePeerOutwaitsAFleetThatItHasYetToMeet` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/job"
 	"mete/internal/protocol/step"
 )
 
@@ -61,4 +62,33 @@ func DrawMisled(seed uint64, fleet int) Config {
 		return c
 	}
 	return Draw(seed, fleet) // the fleet is too small for a liar
+}
+
+// DrawStaleUnderSeal leads from a seed to a sealed night of some kind, and gives stale caches to some of those that were to lie or be down for good.
+// The Config names the seed that replays the night.
+func DrawStaleUnderSeal(seed uint64, night func(uint64) Config) Config {
+	for range 1000 {
+		c, d := night(seed), dice{rand.New(stream(seed, "stale"))}
+		faulty := slices.Clone(c.Liars)
+		lost := func(f Fault) bool {
+			return f.For == Forever && len(f.Peers) == 1 && f.Peers[0] < c.Peers && slices.Contains([]Kind{Kill, PowerLoss, Pause, Partition, Mute}, f.Kind)
+		}
+		for _, f := range c.Faults {
+			if lost(f) && !slices.Contains(faulty, f.Peers[0]) {
+				faulty = append(faulty, f.Peers[0])
+			}
+		}
+		if c.Rule != job.Seal || len(faulty) == 0 {
+			seed = d.Uint64() >> 16
+			continue
+		}
+		c.Misled, c.Flip = faulty[:oneOf(d, 1, 1, 1+d.IntN(len(faulty)))], nil
+		c.Faults = slices.DeleteFunc(c.Faults, func(f Fault) bool { return lost(f) && slices.Contains(c.Misled, f.Peers[0]) })
+		if c.Liars = slices.DeleteFunc(c.Liars, func(peer int) bool { return slices.Contains(c.Misled, peer) }); len(c.Liars) == 0 && len(c.Rogues) == 0 {
+			c.Attacks = nil
+		}
+		c.Stale = Stale{Peers: c.Misled, Until: oneOf(d, d.upTo(time.Minute), 1000*time.Hour), OneIn: oneOf[int64](d, 1, 5, 30)}
+		return c
+	}
+	return night(seed) // the fleet is too small for a fault
 }

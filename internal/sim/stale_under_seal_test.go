@@ -1,24 +1,68 @@
 package sim
 
 import (
-	"strings"
+	"runtime"
 	"testing"
 	"time"
 
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 )
+
+// withStaleNodes puts the first so many nodes behind a cache that is stale for good.
+func withStaleNodes(c Config, nodes int) Config {
+	c.Misled, c.Stale = first(nodes), Stale{Peers: first(nodes), Until: time.Hour, OneIn: 1}
+	return c
+}
+
+// withHeadStart has the stale nodes, which are the first, run alone until they have blamed the seal. The other nodes, and the faults, come after that.
+func withHeadStart(c Config) Config {
+	const headStart = 2 * time.Minute
+	for n := range c.Faults {
+		c.Faults[n].At += headStart
+	}
+	c.Faults = append(c.Faults, Fault{Kind: Kill, For: headStart, Peers: first(c.nodes())[len(c.Misled):]})
+	return c
+}
+
+// noneFails is allDone, but that a stale node may not fail either.
+func noneFails(r *Result) error {
+	for _, o := range r.Peers {
+		if o.Fail != nil {
+			return o.Fail
+		}
+	}
+	return allDone(r)
+}
 
 func TestAPeerBehindAStaleCacheFinishesUnderASeal(t *testing.T) {
 	t.Parallel()
-	c := Quiet(1, job.Seal, 4, 60)
-	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
-	r := Run(c)
-	broken := r.Peers[0].Fail
-	if r.Err != nil || broken != nil && !strings.Contains(broken.Error(), "does not match the seal") {
-		t.Fatal(r.Err, broken)
+	c := withStaleNodes(Quiet(1, job.Seal, 4, 60), 1)
+	for _, c := range []Config{c, WithSeats(c)} {
+		if err := noneFails(Run(c)); err != nil {
+			t.Errorf("seats %v: %v", c.Seats, err)
+		}
 	}
-	knownbug.Expect(t, "seal-fails-stale-peer", broken)
+}
+
+func TestAStalePeerOutwaitsAFleetThatItHasYetToMeet(t *testing.T) {
+	t.Parallel()
+	r := Run(withHeadStart(withStaleNodes(Quiet(1, job.Seal, 4, 60), 1)))
+	if r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	knownbug.Expect(t, "stale-peer-fails-alone", r.Peers[0].Fail)
+}
+
+func TestDrawnNightsWithStalePeersUnderASeal(t *testing.T) {
+	t.Parallel()
+	night := func(seed uint64) Config { return DrawStaleUnderSeal(seed, func(n uint64) Config { return Draw(n, 0) }) }
+	Sweep(t.Context(), 1, testsize.Pick[uint64](20, 100), night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if r.Err != nil {
+			t.Errorf("%v\n%v", r.Err, c)
+		}
+	})
 }
 
 func TestAPeerBehindAStaleCacheFinishesUnderASealAndAHash(t *testing.T) {
@@ -52,20 +96,22 @@ func TestOneNodeThatBlamesASoundSealFailsNoOther(t *testing.T) {
 	t.Parallel()
 	for _, stall := range []Fault{{Kind: Outage, Peers: first(4)}, {Kind: Pause, Peers: []int{1, 2, 3}}} {
 		for _, seats := range []bool{false, true} {
-			c := followed(job.Seal, 4, 1, true)
-			if c.VaultRate, c.Brief = 2, true; seats {
-				c = WithSeats(c)
-				c.Followers = 0
-				if stall.Kind == Pause {
-					stall.Peers = []int{1, 2}
+			c := withStaleNodes(followed(job.Seal, 4, 1, true), 1)
+			if seats { // one node alone takes no seat, and so blames nothing
+				c = withStaleNodes(WithSeats(followed(job.Seal, 6, 0, true)), 2)
+				if stall.Peers = first(6); stall.Kind == Pause {
+					stall.Peers = []int{2, 3, 4}
 				}
 			}
-			c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+			c.VaultRate, c.Brief = 2, true
 			stall.At, stall.For = 8*time.Second, 3*time.Minute
 			c.Faults = []Fault{stall}
-			r := Run(c)
+			if err := noneFails(Run(withStaleNodes(c, 1))); err != nil {
+				t.Errorf("%s, seats %v: %v", stall.Kind, seats, err)
+			}
+			r := Run(withHeadStart(c))
 			for id, o := range r.Peers {
-				if (o.Fail != nil) != (id == 0) || (o.Done == 0) != (id == 0) {
+				if stale := id < len(c.Misled); (o.Fail != nil) != stale || (o.Done == 0) != stale {
 					t.Errorf("%s, seats %v: node %d is done after %v, and fails with %v (%v)", stall.Kind, seats, id, o.Done, o.Fail, r.Err)
 				}
 			}
@@ -75,11 +121,10 @@ func TestOneNodeThatBlamesASoundSealFailsNoOther(t *testing.T) {
 
 func TestHoldersWaitForVacantSeatsBesideAFailedNode(t *testing.T) {
 	t.Parallel()
-	c := WithSeats(Quiet(1, job.Seal, 8, 800))
+	c := withStaleNodes(WithSeats(Quiet(1, job.Seal, 8, 800)), 2)
 	c.VaultRate, c.Brief, c.PieceChunks = 5, true, 2
-	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
-	c.Faults = []Fault{{Kind: Kill, At: 10 * time.Second, For: 10 * time.Minute, Peers: []int{2, 3, 4, 5, 6, 7}}}
-	if r := Run(c); r.Err != nil || r.Peers[0].Fail == nil || r.Peers[1].Done == 0 {
+	c.Faults = []Fault{{Kind: Kill, At: 10 * time.Second, For: 10 * time.Minute, Peers: []int{3, 4, 5, 6, 7}}}
+	if r := Run(withHeadStart(c)); r.Err != nil || r.Peers[0].Fail == nil || r.Peers[2].Done == 0 {
 		t.Errorf("%v; the stale node fails with %v", r.Err, r.Peers[0].Fail)
 	}
 }
@@ -90,5 +135,7 @@ func TestAFollowerOutwaitsARestartOfAllButAStaleMember(t *testing.T) {
 	c.VaultRate, c.Brief = 2, true
 	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
 	c.Faults = []Fault{{Kind: Stop, At: 8 * time.Second, For: 3 * time.Minute, Peers: []int{1, 2, 3}}}
-	knownbug.Expect(t, "stale-node-fails-in-restart", Run(c).Peers[4].Fail)
+	if err := noneFails(Run(c)); err != nil {
+		t.Error(err)
+	}
 }

@@ -12,10 +12,14 @@ import (
 
 // See takes the holders of the seats. self is this process's ID among them.
 func (p *Poller) See(holders []wire.Holder, self int64) {
-	p.holders = make([]string, p.state.Job.Peers)
+	p.holders, p.ownSeat = make([]string, p.state.Job.Peers), -1
 	for _, h := range holders {
 		if h.ID != self {
 			p.holders[h.Seat] = h.Node.Address
+		} else {
+			p.ownSeat = h.Seat
+			p.absent.Remove(h.Seat)
+			p.state.Complain(h.Seat, false)
 		}
 	}
 }
@@ -30,6 +34,7 @@ func (p *Poller) visitMember(peer int) {
 		v = p.begin(step.Follower, p.holders[peer])
 	default:
 		p.noteSeat(peer, gone)
+		p.absent.Put(peer, peer != p.ownSeat)
 		return
 	}
 	v.member, v.seat = true, peer

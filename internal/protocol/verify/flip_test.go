@@ -136,6 +136,12 @@ func TestAPeerThatFindsTheSealWrongStays(t *testing.T) {
 	for range 2 {
 		p.Do(func() { p.State.Read(step.PieceRead{Piece: 0, Root: wrong.Root(), Data: wrong.Data()}) })
 	}
+	for _, other := range []int{1, 2} {
+		if len(failures) > 0 {
+			t.Fatalf("it fails before peer %d has complained", other)
+		}
+		p.Do(func() { p.State.Report(other, 0) })
+	}
 	if len(failures) != 1 || !failures[0].Stay {
 		t.Errorf("it fails with %+v", failures)
 	}
