@@ -19,7 +19,6 @@ func (p *Poller) See(holders []wire.Holder, self int64) {
 		} else {
 			p.ownSeat = h.Seat
 			p.absent.Remove(h.Seat)
-			p.state.Complain(h.Seat, false)
 		}
 	}
 }

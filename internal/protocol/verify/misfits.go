@@ -31,7 +31,7 @@ func (s *State) Report(peer, i int) {
 		return
 	}
 	if !s.recovering {
-		s.Complain(peer, true)
+		s.Complain(peer)
 	}
 	if _, had := s.reports[peer]; !had && i < s.Pieces() {
 		s.reports[peer] = i
@@ -96,14 +96,14 @@ func (v *View) AwaitsMisfit() bool {
 // DoubtsSeal reports whether it does, and has no proof yet that others can read what it cannot. Any further read may then be wasted.
 func (v *View) DoubtsSeal() bool { return v.AwaitsMisfit() && !v.outread }
 
-// Complain takes the latest word of another member, or of a seat's holder, on whether it lacks a misfit of its own.
-func (s *State) Complain(member int, complains bool) {
+// Complain takes the word of another member, or of a seat's holder, that it lacks a misfit of its own. That stands for the rest of the run.
+func (s *State) Complain(member int) {
 	if member != s.Self {
-		s.complainers.Put(member, complains)
+		s.complainers.Add(member)
 	}
 }
 
-// complaints counts the members that do, for a peer that is one of them.
+// complaints counts the members that have complained, for a peer that is one of them.
 func (v *View) complaints() int { return 1 + v.complainers.Count(0, v.Job.Peers) }
 
 // judgeSeal blames the seal once more members complain than may be faulty, and as many as must be sound.
