@@ -7,6 +7,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/seal"
+	"mete/internal/source"
 	"mete/internal/state"
 )
 
@@ -45,7 +46,7 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 func (n Night) GoesOn(stored, j *job.Job) bool {
 	lateSeal := n.Roster == j.Roster && n.Seed == j.Seed && len(stored.SealPages) == 0 && len(j.SealPages) > 0
 	recut := stored.Layout.PieceSize() != j.Layout.PieceSize()
-	return n.Job == j.ID || !n.Over && MayBeSameData(stored.Files, j.Files, recut) || lateSeal && SameData(stored.Files, j.Files)
+	return n.Job == j.ID || !n.Over && MayBeSameRelease(stored, j.Files, string(j.Selection), recut) || lateSeal && SameData(stored.Files, j.Files)
 }
 
 // Note records the night, for NightOf.
@@ -62,12 +63,43 @@ func SameData(a, b []dataset.File) bool {
 // MayBeSameData is SameData, but goes by size where two versions cannot be compared. A seal that was
 // made without the vault has versions of its own, and those differ too if its files are recut.
 func MayBeSameData(a, b []dataset.File, recut bool) bool {
-	same := func(f, g dataset.File) bool {
-		one, other := seal.NamedVersion(f), seal.NamedVersion(g)
-		untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal may have no times of writing
-		return f.Same(g) || untimed || f.Size == g.Size && (one != other || one && recut)
-	}
+	same := func(f, g dataset.File) bool { return mayBeSameFile(f, g, recut) }
 	return listsAll(a, b, same) && listsAll(b, a, same)
+}
+
+func mayBeSameFile(f, g dataset.File, recut bool) bool {
+	one, other := seal.NamedVersion(f), seal.NamedVersion(g)
+	untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal may have no times of writing
+	return f.Same(g) || untimed || Relabelled(f, g) || Relabelled(g, f) || f.Size == g.Size && (one != other || one && recut)
+}
+
+// Relabelled reports whether a file has kept its size and its hash, and differs only as --ignore-etags or --canonical
+// would make it. Any other new version may have new bytes under a stale hash, which only a read would show.
+func Relabelled(was, is dataset.File) bool {
+	if was.Size != is.Size || !is.Checksum.Trusted() || is.Checksum.Presumed() || was.Checksum != is.Checksum {
+		return false
+	} else if was.Object == is.Object {
+		return source.AnyVersion(is)
+	}
+	was.Object = is.Object
+	return was.Same(is) && (source.VersionIsUnique(is) || source.VersionIsMtime(is)) && source.HasETag(is)
+}
+
+// MayBeSameRelease is MayBeSameData for a job and the files of the selection that has this ID.
+// If the job had another selection, only the files that both have are compared, and there must be some.
+func MayBeSameRelease(j *job.Job, files []dataset.File, selection string, recut bool) bool {
+	if same := MayBeSameData(j.Files, files, recut); same || string(j.Selection) == selection {
+		return same
+	}
+	shared := false
+	for _, f := range j.Files {
+		if now, ok := dataset.Find(files, f.Name); ok && !f.Seal && f.Size > 0 {
+			if shared = true; !mayBeSameFile(f, now, recut) {
+				return false
+			}
+		}
+	}
+	return shared
 }
 
 func listsAll(files, others []dataset.File, same func(f, g dataset.File) bool) bool {

@@ -94,7 +94,7 @@ func (p *payment) charge(chunks int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if n := m.node; n != nil && most > 0 && !n.Complete() && depot.MayBeSameData(p.listed, m.job.Files, false) {
+	if n := m.node; n != nil && most > 0 && !n.Complete() && p.isFor(m.job) {
 		if !n.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
@@ -110,6 +110,11 @@ func (p *payment) charge(chunks int) error {
 		m.unwritten += int64(chunks)
 	}
 	return p.uncounted(err)
+}
+
+// isFor reports whether the seal lies beside a job's data.
+func (p *payment) isFor(j *job.Job) bool {
+	return depot.MayBeSameRelease(j, p.listed, p.terms.Selection.ID(), false)
 }
 
 // uncounted takes the disk's error. Only a ceiling needs a durable count; without one the job may yet make room.
@@ -128,7 +133,7 @@ func (p *payment) refusal() error {
 func (p *payment) unfinished() (reads int64, ok bool) {
 	out := p.lastOut()
 	past, err := depot.ReadPast(out)
-	if err != nil || !depot.MayBeSameData(p.listed, past.Job.Files, false) || depot.NightOf(out, past.Job, past.Finished).Over {
+	if err != nil || !p.isFor(past.Job) || depot.NightOf(out, past.Job, past.Finished).Over {
 		return 0, false
 	}
 	return past.Reads, true
