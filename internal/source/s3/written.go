@@ -109,10 +109,15 @@ func (s *Bucket) confirmNotRewritten(ctx context.Context, f dataset.File, served
 		return nil
 	} else if err != nil {
 		return backend.Vanished(err)
-	} else if now := aws.ToTime(object.LastModified); !s.tree || now.Sub(served).Abs() > time.Second { // only a tree's look outlasts that second
-		return s.naming(s.keyOf(f), rest.CheckNotRewritten(f, now))
 	}
-	return nil
+	now := aws.ToTime(object.LastModified)
+	moved := rest.CheckNotRewritten(f, now)
+	if s.tree && now.Equal(served) {
+		return nil
+	} else if s.tree && moved != nil && now.Sub(served).Abs() <= time.Second { // HEAD may only round it differently
+		moved = s.checkListedTime(ctx, f, moved)
+	}
+	return s.naming(s.keyOf(f), moved)
 }
 
 // refusesHead reports whether a store will not say when an object was written, except with its bytes.
