@@ -99,7 +99,7 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 			return nil, err
 		} else if name != "" {
 			e := bareEntry(name)
-			if e.Type == "file" { // this can only show that a mirror lags
+			if e.Type == "file" { // this can only show that a mirror or a cache lags
 				e.ModTime = dataset.ModTimeOf(l.shown)
 			}
 			found[name] = e

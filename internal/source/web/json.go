@@ -42,7 +42,7 @@ func (e jsonEntry) entry() entry {
 		return bareEntry(strings.TrimSuffix(string(e.Name), "/") + "/")
 	}
 	file := bareEntry(string(e.Name))
-	if written, err := time.Parse(time.RFC3339, string(e.Written)); err == nil && !e.IsLink { // these can only show that a mirror lags
+	if written, err := time.Parse(time.RFC3339, string(e.Written)); err == nil && !e.IsLink { // these can only show that a mirror or a cache lags
 		file.Size, file.ModTime = e.Size, dataset.ModTimeOf(written)
 	}
 	return file

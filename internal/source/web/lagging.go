@@ -8,7 +8,7 @@ import (
 )
 
 // An HTML index shows each file's time to the minute, in a zone that it does not name. This file works out
-// the zone from the answers to HEAD, and so finds the files that a mirror serves in an older version.
+// the zone from the answers to HEAD, and so finds the files that a mirror or a cache serves in an older version.
 // See journal/bug-lagging-mirror-mixes-releases.md.
 
 // A sighting sets the time that an index shows for a file beside the one that is served.
@@ -58,13 +58,20 @@ func zonesOf(all []sighting) zones {
 	return z
 }
 
+func (s sighting) shownAt() time.Time { return time.Unix(s.shown*60, 0).UTC() }
+
+// isNear reports whether any of some sorted times is within an hour of the one that is shown.
+func (s sighting) isNear(times []int64) bool {
+	i, _ := slices.BinarySearch(times, s.shown-hour+1)
+	return i < len(times) && times[i] < s.shown+hour
+}
+
 // showOlder reports whether a file is served older than it is listed. An unknown zone is taken for UTC.
 func (z zones) showOlder(s sighting) bool {
-	at := time.Unix(s.shown*60, 0).UTC()
+	at := s.shownAt()
 	clocksMayChange := at.Weekday() == time.Sunday && at.Hour() < 5
 	for offset, times := range z {
-		i, _ := slices.BinarySearch(times, s.shown-hour+1)
-		inForce := i < len(times) && times[i] < s.shown+hour && !clocksMayChange
+		inForce := s.isNear(times) && !clocksMayChange
 		if summerTime := s.ahead == offset+hour && !inForce; s.ahead > offset && !summerTime {
 			return true
 		}
@@ -72,8 +79,31 @@ func (z zones) showOlder(s sighting) bool {
 	return len(z) == 0 && s.ahead > 0
 }
 
-// laggingAmong names the files that are redirected to older ones. Each host that lists some has zones of its own.
-func laggingAmong(all []sighting) (names []string) {
+// showStale is showOlder for a file that the index's own server answers for. Such a file's zone is believed unless
+// another was in force at that time, since countries change their zones. They do so at night.
+func (z zones) showStale(s sighting) bool {
+	byDay := s.shownAt().Hour() >= 5 && s.shownAt().Hour() < 22
+	for offset, times := range z {
+		if s.ahead > offset && (!s.fitsAZone() || s.isNear(times) && (byDay || s.ahead != offset+hour)) {
+			return true
+		}
+	}
+	return false
+}
+
+// laggingAmong names the files that are redirected to older ones.
+func laggingAmong(all []sighting) []string {
+	return among(all, func(z zones, s sighting) bool { return s.redirected && z.showOlder(s) })
+}
+
+// staleAmong names the files that the index's own server has replaced, and still serves from a cache.
+func staleAmong(all []sighting) []string {
+	own := slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.redirected })
+	return among(own, zones.showStale)
+}
+
+// among names the files that are older than they are listed. Each host that lists some has zones of its own.
+func among(all []sighting, older func(zones, sighting) bool) (names []string) {
 	byHost := map[any][]sighting{}
 	for _, s := range all {
 		byHost[s.host] = append(byHost[s.host], s)
@@ -81,7 +111,7 @@ func laggingAmong(all []sighting) (names []string) {
 	for _, listed := range byHost {
 		z := zonesOf(listed)
 		for _, s := range listed {
-			if s.redirected && z.showOlder(s) {
+			if older(z, s) {
 				names = append(names, s.name)
 			}
 		}

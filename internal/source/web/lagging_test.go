@@ -54,3 +54,25 @@ func TestAnIndexGivesItsTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestAServersOwnFileIsStaleOnlyIfNoZoneExplainsIt(t *testing.T) {
+	t.Parallel()
+	const noon, year = 12 * hour, 365 * 24 * hour
+	own := func(name string, shown, ahead int64) sighting { return sighting{name, "", shown, ahead, false} }
+	for name, files := range map[string][]sighting{
+		"minutes behind":       {own("a", 0, hour), own("old", year, hour+7)},
+		"an hour behind":       {own("a", noon, 0), own("old", noon, hour)},
+		"the clocks go back":   {own("a", 2*hour, hour), own("b", 2*hour, 2*hour)},
+		"the zone has changed": {own("a", noon, 450), own("b", 20*year, 8*hour)},
+		"no time is kept":      {own("a", year, year), own("b", year+1, year+1)},
+		"served newer":         {own("a", noon, 0), own("b", noon, -7)},
+	} {
+		want := ""
+		if files[1].name == "old" {
+			want = "old"
+		}
+		if got := strings.Join(staleAmong(files), " "); got != want {
+			t.Errorf("%s: %q are stale, not %q", name, got, want)
+		}
+	}
+}
