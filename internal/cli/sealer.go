@@ -56,6 +56,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err != nil {
 		return err
 	}
+	subject.SkipsDenied = s.skipDenied
 	if err := s.checkMounts(listing, &subject); err != nil {
 		return err
 	}

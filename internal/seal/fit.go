@@ -21,6 +21,8 @@ type Fit struct {
 	TopMode fs.FileMode
 	// Whole says that the publisher's own folder was consulted for those notes.
 	Whole bool
+	// SkipsDenied is as in Subject.
+	SkipsDenied bool
 	// Table is the seal, cut down to its table.
 	Table       dataset.File
 	PieceChunks int
@@ -97,7 +99,7 @@ func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*
 	if err != nil {
 		return nil, errDamaged
 	}
-	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks, BLAKE3: t.footer.Format == Format}
+	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied, Table: file, PieceChunks: layout.PieceChunks, BLAKE3: t.footer.Format == Format}
 	fit.Table.Size = int64(layout.Pieces()) * hashSize
 	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged
