@@ -1,9 +1,15 @@
 package rest
 
 import (
+	"bufio"
+	"compress/gzip"
 	"errors"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
+
+	"mete/internal/source/backend"
 )
 
 // An AsStored client gets the stored bytes of objects that were uploaded with "Content-Encoding: gzip". Google's store unpacks those for
@@ -44,3 +50,26 @@ func (c *AsStored) do(req *http.Request) (*http.Response, error) {
 	resp.Body.Close()
 	return nil, errUnpacked
 }
+
+// WholeFile returns the answer for backend.WholeFile. It unpacks a document that is stored compressed, as by 'gcloud storage cp -Z'.
+func WholeFile(body io.ReadCloser, encoding string) (*backend.Answer, error) {
+	if !strings.Contains(strings.ToLower(encoding), "gzip") { // some stores add "aws-chunked"
+		return &backend.Answer{ReadCloser: body}, nil
+	}
+	stored := bufio.NewReader(body)
+	var text io.Reader = stored
+	start, err := stored.Peek(len(gzipMagic))
+	if string(start) == gzipMagic { // an uploader may label a whole folder alike
+		text, err = gzip.NewReader(stored)
+	}
+	if err != nil && err != io.EOF {
+		body.Close()
+		return nil, err
+	}
+	return &backend.Answer{ReadCloser: struct {
+		io.Reader
+		io.Closer
+	}{text, body}}, nil
+}
+
+const gzipMagic = "\x1f\x8b"

@@ -232,7 +232,7 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		if err != nil {
 			return nil, s.naming(key, err)
 		}
-		return &backend.Answer{ReadCloser: object.Body}, nil
+		return rest.WholeFile(object.Body, aws.ToString(object.ContentEncoding))
 	}
 	var ifMatch *string
 	etag, timed := rest.ETagOf(f)
