@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 
 	"mete/internal/disk"
 	"mete/internal/state"
@@ -55,7 +56,7 @@ func (h home) renewInode(name string, others ...string) error {
 			err = h.fs.Rename(temp, others[i])
 		}
 	}
-	if errors.Is(err, disk.ErrBroken) || !disk.Full(err) && !disk.Damaged(err) {
+	if errors.Is(err, disk.ErrBroken) || !disk.Full(err) && !disk.Damaged(err) && !errors.Is(err, fs.ErrPermission) { // a stage is made read-only after its last write
 		return err
 	}
 	return nil

@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -76,6 +77,31 @@ func TestALateWriteMissesAFileThatTwoJobsShare(t *testing.T) {
 		arrive()
 		equal(t, "the output is right", at.shows(oneFile("2")), true)
 	})
+}
+
+// A publish that was cut short may have made the stage's folders read-only.
+func TestAFileThatMayNotBeReplacedStopsNoTakeover(t *testing.T) {
+	t.Parallel()
+	at, mem := inMemory(t)
+	at.begin(tree("1"))
+	at.lapse()
+	failOn(mem, "rename", "", syscall.EACCES)
+	_, recovered := at.open(tree("1"))
+	equal(t, "pieces", len(recovered.Pieces), tree("1").layout.Pieces())
+}
+
+func TestACrashWhileALapsedMachineIsShutOutLosesNothing(t *testing.T) {
+	t.Parallel()
+	for ops, crashed := 0, true; crashed; ops++ {
+		at, mem := inMemory(trial{t, ops, 0})
+		at.begin(tree("1"))
+		at.lapse()
+		mem.CrashAfter(ops)
+		_, _, _ = at.tryOpen(tree("1"))
+		crashed = mem.Stopped()
+		mem.Crash(rand.New(rand.NewPCG(uint64(ops), 0)))
+		equal(at.t, "fetched", at.finish(tree("1")), 0)
+	}
 }
 
 func TestAPauseInsideAPruningTakesNoCopyAway(t *testing.T) {
