@@ -21,6 +21,17 @@ func Salvage(fsys disk.FS, out string, ours func(name string) bool) error {
 	return h.salvage(h.path(state.Stage), ours)
 }
 
+// SalvageArchived sets aside whatever an earlier job's stage has under a name that is not mete's. The caller holds the output's Lock.
+func SalvageArchived(out string, j ArchivedJob, p Policy, ours func(name string) bool) error {
+	h, err := newHome(disk.OS, out)
+	if h.policy = p; err != nil {
+		return err
+	} else if err := h.salvage(state.StagePath(j.Out), ours); err != nil {
+		return err
+	}
+	return h.sweep(h.out)
+}
+
 // salvageRepairs comes before a published job is archived or discarded. It sets aside what others have put among its files under repair.
 func (h home) salvageRepairs() error {
 	if _, staged, err := disk.Stat(h.fs, h.path(state.Stage)); !staged {
