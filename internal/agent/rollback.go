@@ -12,12 +12,20 @@ import (
 
 // An operator rolls back by turning Current from the version that the agent chose. That stands until another release comes.
 
-// rejected is the chosen version if the operator has turned Current from it to another that is there, or else the zero version.
+// rejected is the chosen version if the operator has turned Current from it to anything that is there, or else the zero version.
 func (s *versions) rejected() version {
-	if current, chosen := s.current(), s.chosen(); chosen != current && !gone(s.path(current)) {
+	if current, chosen := s.current(), s.chosen(); chosen != current && (!gone(s.path(current)) || s.linkResolves()) {
 		return chosen
 	}
 	return version{}
+}
+
+// linkResolves reports whether Current is a link to something, which may be a backup or a folder of the operator's.
+func (s *versions) linkResolves() bool {
+	link := filepath.Join(s.dir, Current)
+	_, noLink := os.Readlink(link)
+	_, err := os.Stat(link)
+	return noLink == nil && !disk.Missing(err)
 }
 
 // followRollback records one as soon as it is seen, and its end if the operator has turned the link again.

@@ -1,0 +1,38 @@
+package fleettest
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestARollbackToAFolderElsewhereStandsUntilTheNextRelease(t *testing.T) {
+	t.Parallel()
+	for _, namedAsVersion := range []bool{false, true} {
+		t.Run(map[bool]string{false: "under any name", true: "in a backup"}[namedAsVersion], func(t *testing.T) {
+			runKeeper(t, []string{"--keep", "1"}, func(k keeper) {
+				folders, _ := k.kept()
+				good := filepath.Join(k.Dir, "known-good")
+				if namedAsVersion {
+					good = filepath.Join(good, filepath.Base(folders[0]))
+				}
+				k.Must(os.CopyFS(good, os.DirFS(folders[0])))
+				k.release("B")
+				k.Must(os.Chmod(k.link(), 0o700))
+				k.again(func() {
+					k.Must(os.Remove(k.link()))
+					k.Must(os.Symlink(good, k.link()))
+				})
+				if k.again(func() {}); k.shown() != "A" {
+					k.Fatalf("after two restarts it shows %q", k.shown())
+				}
+				if k.release("C"); k.shown() != "C" || k.modeOf(".") != 0o700 {
+					k.Errorf("it shows %q, with mode %v", k.shown(), k.modeOf("."))
+				}
+				if kept, _ := os.ReadFile(filepath.Join(good, "db")); string(kept) != "A" {
+					k.Errorf("the operator's folder holds %q", kept)
+				}
+			})
+		})
+	}
+}
