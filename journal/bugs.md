@@ -624,6 +624,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [paused-member-holds-restarted-peer](bug-paused-member-holds-restarted-peer.md): A member that slept through a new roster had another stay ten minutes
 - [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
 - [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
+- [pointed-current-blocks-releases](bug-pointed-current-blocks-releases.md): A `current` that led to the operator's own folder blocked every later release
 - [power-cuts-pass-read-ceiling](bug-power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
 - [private-pieces-outwait-fleet](bug-private-pieces-outwait-fleet.md): Two peers each waited for pieces that the other kept private
 - [purged-cache-still-fails-fleet](bug-purged-cache-still-fails-fleet.md): A fleet that failed a right hash through a stale cache fails again after the purge (open) (open, at least in part)
@@ -633,6 +634,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
 - [recut-publishes-failed-object](bug-recut-publishes-failed-object.md): An object that had failed its MD5 was published, once it fitted in one piece
 - [redirected-folder-called-lagging](bug-redirected-folder-called-lagging.md): A folder on another server was taken for a lagging mirror
+- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index
 - [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
 - [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
 - [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
@@ -661,6 +663,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
 - [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
+- [restart-undoes-rollback-to-backup](bug-restart-undoes-rollback-to-backup.md): A restart undid a rollback to a version in a backup
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
@@ -736,6 +739,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
 - [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
 - [stray-among-repairs-is-deleted](bug-stray-among-repairs-is-deleted.md): A stray file among the files under repair was deleted with its job
+- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted
 - [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
 - [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
 - [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status
