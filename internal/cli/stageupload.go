@@ -25,9 +25,6 @@ import (
 	"mete/internal/stage"
 )
 
-// doubtfulWait bounds the wait for what may as well be a lasting mistake: data that is gone, or that fails its manifest.
-const doubtfulWait = 15 * time.Minute
-
 func isHalfUploaded(err error) bool {
 	return errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
 }
@@ -44,7 +41,7 @@ func (s *stagedGet) findsNoRelease(err error) bool {
 
 // mayBeUploading reports whether a host that could begin no job should try again.
 func (s *stagedGet) mayBeUploading(err error, waited time.Duration) bool {
-	return s.Moved && (isHalfUploaded(err) || s.findsNoRelease(err) && waited < doubtfulWait)
+	return s.Moved && (isHalfUploaded(err) || s.findsNoRelease(err) && waited < stage.DoubtfulWait)
 }
 
 // vet refuses a job that lacks the files, or the seal, that this run has found before. A publisher removes those before an upload.
@@ -125,24 +122,24 @@ func (s *stagedGet) nextTry(wrong *runner.Snapshot) time.Duration {
 	defer h.mu.Unlock()
 	if s.flags.options.IgnoreETags && s.job.Load().unserved.Load() == nil {
 		h.blindTries++
-		return backoff.Doubled(soon, doubtfulWait, h.blindTries-1)
+		return backoff.Doubled(soon, stage.DoubtfulWait, h.blindTries-1)
 	} else if wrong != nil && !h.misfits.Add(wrong) {
 		return soon
 	}
-	return doubtfulWait
+	return stage.DoubtfulWait
 }
 
-// awaitPublisher reports whether the job's manifest, or the file that has failed it, may have been replaced within doubtfulWait. It reads none of the data.
+// awaitPublisher reports whether the job's manifest, or the file that has failed it, may have been replaced within stage.DoubtfulWait. It reads none of the data.
 func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	ctx, cancel := context.WithTimeout(ctx, doubtfulWait)
+	ctx, cancel := context.WithTimeout(ctx, stage.DoubtfulWait)
 	defer cancel()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	upload := runner.Upload{Source: s.job.Load().Source, Gap: 3 * time.Second}
 	wrong := upload.Snapshot(ctx, s.job.Load().out)
-	if gap := s.nextTry(wrong); gap < doubtfulWait {
+	if gap := s.nextTry(wrong); gap < stage.DoubtfulWait {
 		defer time.AfterFunc(gap, func() { stop(errRepublished) }).Stop()
 	}
 	if wrong != nil {

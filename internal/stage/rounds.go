@@ -30,6 +30,9 @@ const maxPiecemealSplits = 35
 // LongestUploadPause is the longest that hosts wait between two looks at an upload.
 const LongestUploadPause = 30 * time.Second
 
+// DoubtfulWait bounds the wait for what may as well be a lasting mistake: data that is gone, fails its manifest, or shows on only some hosts.
+const DoubtfulWait = 15 * time.Minute
+
 func (c *coordinator) maySplit() bool {
 	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits
 }
@@ -37,7 +40,7 @@ func (c *coordinator) maySplit() bool {
 // lookAgain begins the round that follows a split. One liar can cause a split, and each new seed would be another chance
 // for liars, as each new roster would be another ceiling for the bill. So where hosts may lie, both stay.
 func (c *coordinator) lookAgain(why string) {
-	c.splits, c.lastSplit = c.splits+1, why
+	c.splits, c.lastSplit, c.moved = c.splits+1, why, true
 	c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
 	seated := phase.member
 	if !c.MayLie {
@@ -140,6 +143,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 	case u.Job != nil && current:
 		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
 		h.found.Add(h.job.Found)
+		c.lastJob = h.heard
 		c.noteJob(h.job.ID)
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
@@ -158,6 +162,8 @@ func (c *coordinator) apply(u update, stopping bool) {
 		c.fail(h, *u.End)
 	}
 }
+
+func (h *host) hasJob() bool { return h.phase.member() && h.job.ID != "" }
 
 func (h *host) note(e event.Event) {
 	switch e.Event {
@@ -322,6 +328,9 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 		return true
 	case n.in[ready] > 0 && gathered && (n.atWork == 0 || 2*n.in[ready] > n.running):
 		c.beginRound()
+	case c.moved && n.jobless > 0 && slices.ContainsFunc(c.hosts, (*host).hasJob) && n.atWork == 0 && now.Sub(c.lastJob) >= DoubtfulWait:
+		c.moved = false // so a host that still finds no release says so, and failAbsent decides
+		c.handOut(c.drawn, phase.member)
 	}
 	return false
 }
@@ -332,6 +341,7 @@ type census struct {
 	running   int // have a peer
 	atWork    int // would be interrupted by a new round
 	stranded  int
+	jobless   int // wait, and have found no release in this round
 	lost      int // of this round's roster
 	returning int // are down, and have not yet had their launchTries
 }
@@ -350,6 +360,8 @@ func (c *coordinator) census() (n census) {
 			n.returning++
 		case h.phase == stalled && h.stranded:
 			n.stranded++
+		case h.phase == stalled && h.job.ID == "":
+			n.jobless++
 		case h.phase == working && !stuck:
 			n.atWork++
 		}
@@ -361,7 +373,7 @@ func (c *coordinator) census() (n census) {
 func (c *coordinator) split() string {
 	var begun, finished *host
 	for _, h := range c.hosts {
-		if !h.phase.member() || h.job.ID == "" {
+		if !h.hasJob() {
 			continue
 		}
 		if begun = cmp.Or(begun, h); h.job.ID != begun.job.ID {
@@ -401,7 +413,7 @@ func (c *coordinator) draw() {
 // handOut begins a round with the roster and the seed of r, among the hosts that are seated in it.
 func (c *coordinator) handOut(r Round, seated func(phase) bool) {
 	c.round, c.outdated = c.round+1, ""
-	r.Number, r.Moved = c.round, c.begun && c.splits > 0
+	r.Number, r.Moved = c.round, c.begun && c.moved
 	r.Found = Found{c.honestlyFound(func(f Found) bool { return f.Files }), c.honestlyFound(func(f Found) bool { return f.Seal })}
 	line, present := jsonLine(r), 0
 	for _, h := range c.hosts {

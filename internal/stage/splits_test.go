@@ -145,19 +145,39 @@ func TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease(t *testing.T)
 }
 
 func TestAHostThatAloneLacksTheMarkerAfterAReleaseFails(t *testing.T) {
-	s := newScript(t, "n[0-2]")
-	s.ready(0, 1, 2)
-	s.job("monday", 0, 1)
-	s.meetsChange(0)
-	for round := 0; round != s.c.round && !s.over; {
-		round = s.c.round
-		s.event(event.Waiting, "", 2)
-		s.job("tuesday", 0, 1)
-		s.event(event.Done, "d", 0, 1)
+	for name, c := range map[string]struct {
+		began     []int
+		uploading bool // again, since the others found the release
+	}{
+		"it never had the marker": {[]int{0, 1}, false},
+		"it has lost the marker":  {[]int{0, 1, 2}, false},
+		"unless all now lack it":  {[]int{0, 1}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, "n[0-2]")
+			s.ready(0, 1, 2)
+			s.job("monday", c.began...)
+			s.meetsChange(0)
+			for round := 0; round != s.c.round && !s.over; {
+				r, _ := s.handedOut()
+				findNone := func(hosts ...int) {
+					if r.Moved {
+						s.event(event.Waiting, "", hosts...)
+					} else {
+						s.play(update{report: report{Round: r.Number, End: &End{Absent, "no marker"}}}, hosts...)
+					}
+				}
+				if findNone(2); c.uploading && round > 0 {
+					findNone(0, 1)
+				} else if s.c.round == r.Number {
+					s.job("tuesday", 0, 1)
+					s.event(event.Done, "d", 0, 1)
+				}
+				round, s.over = r.Number, s.over || s.c.advance(time.Now().Add(24*time.Hour))
+			}
+			if failures := s.c.census().in[failed]; s.over == c.uploading || (failures == 1) == c.uploading || failures > 1 {
+				t.Errorf("over: %t, with %d failed hosts", s.over, failures)
+			}
+		})
 	}
-	var broken error
-	if !s.c.advance(time.Now().Add(24 * time.Hour)) {
-		broken = errors.New("the run goes on")
-	}
-	knownbug.Expect(t, "markerless-host-holds-stage", broken)
 }

@@ -85,6 +85,8 @@ type coordinator struct {
 	splits    int       // rounds in which the hosts found different versions
 	lastSplit string    // how they differed in the last of those
 	outdated  string    // why the hosts' versions differ in this round, if a peer has said so
+	moved     bool      // hosts that find no release are to wait for an upload; see Round.Moved
+	lastJob   time.Time // when a host last began one
 	begun     bool      // some host has had a job
 	ran       bool      // the Command has begun
 }
