@@ -67,8 +67,7 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 					wait := backoff.Doubled(cfg.Every, max(longestRestart, cfg.Every), failures)
 					cfg.Log.Error("this dataset cannot be synced", "err", err, "retry_in", wait)
 					cfg.Report(event.Event{Event: event.Failed, Reason: err.Error()})
-					showFailure(ctx, cfg)
-					backoff.Sleep(ctx, wait)
+					showFailure(ctx, cfg, wait)
 				}
 			}
 		})
@@ -78,8 +77,12 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 }
 
 // showFailure keeps a dataset that cannot start at the port, so that 'mete status' shows why. That takes only its roster and its key.
-func showFailure(ctx context.Context, cfg agent.Config) {
+// It returns once the wait is over.
+func showFailure(ctx context.Context, cfg agent.Config, wait time.Duration) {
 	peer, _, _ := cfg.Load(ctx) // which gives those two even if something else is wrong
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	defer func() { <-ctx.Done() }()
 	if peer.Roster == nil || peer.Access == nil {
 		return
 	}
@@ -87,6 +90,9 @@ func showFailure(ctx context.Context, cfg agent.Config) {
 	if host, noHost := cfg.Host(peer.Network); err == nil && noHost == nil {
 		cfg.Status.ServeAgent(host, func() string { return "it could not start" })
 		_ = host.Stay(id) // the next try reports a port that is taken
+		if peer.Follows() {
+			host.Introduce(ctx, peer.Advertise)
+		}
 	}
 }
 
