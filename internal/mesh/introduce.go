@@ -31,29 +31,46 @@ const (
 	mostTried     = 16 // nodes in a round
 
 	introduceTimeout = 10 * time.Second
+	callBackTimeout  = 2 * time.Second // the follower holds an admission slot meanwhile
 	reintroduceEvery = 2 * time.Minute
 )
 
 // OnIntroduction has met told the address of each follower at the other end of an introduction.
 func (h *Host) OnIntroduction(met func(address string)) { h.introduced.Store(&met) }
 
-func (h *Host) meet(stated, seenAt string) bool {
-	address, ok := h.Met(stated, seenAt)
+func (h *Host) meet(stated, seenAt string) (address string, ok bool) {
+	address, ok = h.Met(stated, seenAt)
 	if tell := h.introduced.Load(); ok && tell != nil {
 		(*tell)(address)
 	}
-	return ok
+	return address, ok
 }
 
 // answerIntroduction is the Service for introduceProtocol.
-func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn) {
+func (h *Host) answerIntroduction(ctx context.Context, from Remote, conn net.Conn) {
 	if from.Viewer || from.Index != fleet.NoMember || from.Route == Ambiguous {
 		return
 	}
 	var stated string
-	if _, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated); err == nil && h.meet(stated, conn.RemoteAddr().String()) {
-		conn.Write([]byte{1}) // a caller that has gone needs no answer
+	if _, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated); err != nil {
+		return
 	}
+	if address, ok := h.meet(stated, conn.RemoteAddr().String()); ok {
+		conn.Write([]byte{1}) // a caller that has gone needs no answer
+		h.followers.probe(address, func() bool { return h.isRefusedAt(ctx, address) })
+	}
+}
+
+// isRefusedAt calls a follower back, which shows what a later refusal there will mean to 'mete status'.
+func (h *Host) isRefusedAt(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, callBackTimeout)
+	defer cancel()
+	self, open := h.introduction("")
+	if !open {
+		return false
+	}
+	err := NewCall(self.id, At(address), introduceProtocol).Request(ctx, h.dialer, h.name, func(*tls.Conn) error { return nil })
+	return err != nil && h.network.Refused(err)
 }
 
 // Introduce keeps this follower known until ctx ends. advertise is as in StatedAddress.

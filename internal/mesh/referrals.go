@@ -28,5 +28,8 @@ func (m *Mesh) Referrals(ctx context.Context) (addresses []string) {
 		}
 		return err
 	})
+	for i, entry := range addresses {
+		addresses[i], _ = ParseFollower(entry)
+	}
 	return addresses
 }

@@ -45,20 +45,26 @@ type follower struct {
 	joined bool          // it is among the first of --join
 	source source        // the best that has named it
 	named  time.Time
+
+	uncallable bool // a member has found that its port refuses while it runs
 }
 
-// hearOf notes some followers' addresses. The lock is held.
-func (w *Watcher) hearOf(addresses []string, by source) {
+// hasLeft reports whether it is gone from an address at which it could be called.
+func (f *follower) hasLeft() bool { return f.gone && (!f.uncallable || f.report != nil) }
+
+// hearOf notes some entries of a list of followers. The lock is held.
+func (w *Watcher) hearOf(entries []string, by source) {
 	room := maxFollowers
 	if by == byFollower {
 		room = maxHearsay
 	}
-	for _, address := range addresses {
+	for _, entry := range entries {
+		address, uncallable := mesh.ParseFollower(entry)
 		if w.followers[address] == nil && len(w.followers) < room {
 			w.followers[address] = &follower{peerRecord: peerRecord{address: address}}
 		}
 		if f := w.followers[address]; f != nil && by >= f.source {
-			f.named, f.source = time.Now(), by
+			f.named, f.source, f.uncallable = time.Now(), by, f.uncallable || uncallable && by == byMember
 		} else if f == nil && by == byMember {
 			w.dropped = time.Now()
 		}
@@ -101,7 +107,7 @@ func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 			gap = max(gap, rareEvery)
 		}
 		switch {
-		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.gone || !w.waiting):
+		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.hasLeft() || !w.waiting):
 			delete(w.followers, address)
 		case !onlyNew || f.asked.IsZero():
 			answers = w.askIfDue(answers, q, &f.peerRecord, &f.asking, gap)
@@ -111,12 +117,12 @@ func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 }
 
 // followerRecords returns one record for each follower that is known to be in the fleet, in the order of their names:
-// it has answered, or a member has heard from it. One whose port refuses has left, and is shown only if it was a get that was done. The lock is held.
+// it has answered, or a member has heard from it. One that has left is shown only if it was a get that was done. The lock is held.
 func (w *Watcher) followerRecords() []peerRecord {
 	byName := map[string]peerRecord{}
 	for address, f := range w.followers {
 		switch {
-		case f.gone && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
+		case f.hasLeft() && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
 		case f.report == nil && f.source == byMember:
 			byName[address] = f.peerRecord
 		case f.report != nil && f.name != "" && f.answered.After(byName[f.name].answered):

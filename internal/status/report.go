@@ -22,7 +22,6 @@ import (
 	"unicode"
 
 	"mete/internal/dataset"
-	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
@@ -75,7 +74,7 @@ type Report struct {
 
 	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
 	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
-	Met      []string `json:"met,omitempty"`      // the addresses of some followers
+	Met      []string `json:"met,omitempty"`      // some followers, for mesh.ParseFollower
 	MetInAll int      `json:"met_in_all,omitempty"`
 
 	// These may come with no Job, from an agent that has yet to begin one.
@@ -125,7 +124,7 @@ func readReport(from io.Reader) (*Report, error) {
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
 	r.Behind, r.Place = printable(r.Behind, maxText), printable(r.Place, maxText)
-	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(address string) bool { return fleet.CheckAddress(address) != nil })
+	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(entry string) bool { return !mesh.IsFollowerEntry(entry) })
 	return r, nil
 }
 
@@ -180,7 +179,7 @@ type Reporter struct {
 	Version string           // of the build
 	Dataset string           // a short name, which is no secret
 	Traffic *backend.Traffic // may be nil
-	// Met, if not nil, returns some of the followers that this node has met, as mesh.Host.Followers does.
+	// Met, if not nil, returns some of the followers that this node has met, as mesh.Host.ListFollowers does.
 	Met func(limit int) (addresses []string, total int)
 
 	mu     sync.Mutex
@@ -305,7 +304,7 @@ func (r *Reporter) ServeAgent(host *mesh.Host, behind func() string) {
 		}
 		report.Behind = cmp.Or(why, behind()) // and again, for a job that was begun and done meanwhile
 		report.Agent, report.Unnamed, report.Ambiguous = true, host.Name() == "", from.Route == mesh.Ambiguous
-		report.Met, report.MetInAll = host.Followers(maxMet)
+		report.Met, report.MetInAll = host.ListFollowers(maxMet)
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	})
 }

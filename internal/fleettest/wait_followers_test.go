@@ -1,0 +1,48 @@
+package fleettest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A follower behind NAT calls out as usual, but the address that the others see refuses.
+func TestWaitPassesNoFollowerWhosePortHasAlwaysRefused(t *testing.T) {
+	Run(t, 2, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: append(all.Followers(2), all.Peers...)}
+		f.operator = []string{"--fleet", filepath.Join(f.Dir, "fleet.json"), "--key", f.Peers[0].key}
+		hidden, leaver := f.nodes[0], f.nodes[1]
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Net.Refuse(hidden.Name)
+		f.nodes.Agent("--settle", "8s")
+		f.nodes.AwaitCurrent()
+		leaver.Stop()
+		f.wait("30s").AwaitExit(3)
+		f.succeeds(f.wait("30s", "--tolerate", "1"), f.Peers)
+
+		f.Net.Heal()
+		f.succeeds(f.wait("30s"), f.nodes)
+		time.Sleep(2 * time.Minute) // in which it introduces itself again
+		hidden.Stop()
+		f.succeeds(f.wait("30s"), f.Peers)
+	})
+}
+
+func TestWaitPassesNoFollowerWhoseDatasetCannotStart(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		config, follower := twoDatasets(f), f.Followers(1)[0]
+		f.start("p0", []string{"agent", "--faults", "crash", "--config", config}).AwaitCount("switched", 2)
+		text, err := os.ReadFile(config)
+		f.Must(err)
+		asFollower := strings.NewReplacer(fmt.Sprintf("key = %q", f.Peers[0].key), fmt.Sprintf("secret = %q", follower.proof[1]), "/out/", "/followed/")
+		f.WriteFile("followed/y/current", nil)
+		f.start(follower.Name, []string{"agent", "--faults", "crash", "--config", f.WriteFile("follower.toml", []byte(asFollower.Replace(string(text))))}).Await("switched")
+		f.start("operator", []string{"status", "--config", config, "--dataset", "x", "--wait", "20s"}).AwaitExit(0)
+		wait := f.start("operator", []string{"status", "--config", config, "--dataset", "y", "--wait", "20s"})
+		wait.AwaitExit(3)
+		wait.Await("1 failed")
+	})
+}
