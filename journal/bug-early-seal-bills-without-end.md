@@ -15,3 +15,8 @@ change, and only a read can, so there the wait goes on doubling.
 **Test.** `TestTheBillForASealThatIsAheadOfItsUploadEnds`.
 
 **Elsewhere.** A stale piece that was read before its page of the table came stayed on record as saved. The agent then took no snapshot, and so did not watch the file for a change. Such a piece now counts as lacking.
+
+**Later.** The test failed once under load, with 128 chunks against its limit of 120. Reading the failed piece first held back only new reads. Every other stale piece
+on the disk was still read again at each try, and new pieces were read while a second read was under way, while the table was loading, and after the failure.
+`budget/probe.go` now holds all of those back for the one piece. In twelve runs the worst peer paid 54, where it had paid 110. The cost is that a peer's first flipped bit under a seal
+pauses its reading for one request. `TestOnePieceShowsWhetherTheVaultIsBehindItsSeal` fails without it.
