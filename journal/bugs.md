@@ -416,6 +416,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 **Found in dea0d410, and in the fixes since**
 - [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
 - [absent-sum-confirms-stale-read](bug-absent-sum-confirms-stale-read.md): A sum that did not exist confirmed a stale read
+- [advised-canonical-rebuys-saved](bug-advised-canonical-rebuys-saved.md): Adding `--canonical` or `--ignore-etags` bought every saved chunk again (open in part)
 - [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
 - [agent-ignores-served-modes](bug-agent-ignores-served-modes.md): With `--files-from-checksums`, an agent's version stayed open when the source closed it
 - [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
@@ -498,6 +499,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [fourth-trip-is-ignored](bug-fourth-trip-is-ignored.md): A write during a file's fourth reading was ignored
 - [frozen-done-host-goes-unnamed](bug-frozen-done-host-goes-unnamed.md): A host that froze after `done` was never named
 - [frozen-host-strands-returning-host](bug-frozen-host-strands-returning-host.md): A frozen host kept late hosts from their copies
+- [full-disk-drops-seal-count](bug-full-disk-drops-seal-count.md): A read of a seal on a full disk went uncounted
 - [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
 - [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
 - [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
@@ -582,7 +584,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [new-members-draw-new-picks](bug-new-members-draw-new-picks.md): Each new `--members` let a node that was cut off read more
 - [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
-- [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync buys pages of the seal's table again (open) (open, at least in part)
+- [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync bought pages of the seal's table again
 - [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (open, at least in part)
 - [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
@@ -702,6 +704,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [second-seal-names-the-first](bug-second-seal-names-the-first.md): A seal in the tree named the last seal as data
 - [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
 - [selection-drops-linked-disk](bug-selection-drops-linked-disk.md): Under a selection, files behind a link to an absent disk were deleted
+- [selection-resets-max-reads](bug-selection-resets-max-reads.md): Each change of the selection gave an unfinished sync a fresh `--max-reads`
 - [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
 - [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
 - [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
