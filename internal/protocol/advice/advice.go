@@ -8,7 +8,6 @@
 //	schedule.go  spreading those reads over the job
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
-//	strikes.go   which liars will lower the quorums
 //	delegate.go  which reads a slow member leaves to its neighbours
 //	turns.go     under the checksum rule: whose claims to go by
 //	passes.go    and who reads again after a lie
@@ -101,7 +100,6 @@ type Advisor struct {
 
 	pace
 	suspects
-	strikes
 	passes
 	delegation
 
@@ -144,7 +142,6 @@ func New(cfg Config) *Advisor {
 	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
 	a.shed, a.adopted, a.dissenters = bitset.New(n), bitset.New(n), bitset.New(a.job.Peers)
-	a.doomed, a.grounds = bitset.New(a.job.Peers), bitset.New(n)
 	a.forGuesses = cfg.Account.Credit() * 5 / 4
 	return a
 }
@@ -179,7 +176,6 @@ func (a *Advisor) Tick() {
 		a.updatePace()
 		a.countArrivals()
 		a.updateSuspects()
-		a.updateStrikes()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updatePasses()
 		a.beginSurvey()
