@@ -2,6 +2,7 @@ package fleettest
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -141,4 +142,34 @@ func TestAListThatNamesTheReleaseNeedNotNameItsMarker(t *testing.T) {
 		f.Peers[0].Get("--marker", "READY").AwaitExit(0)
 		f.Peers[0].Get("--marker", "READY", "--files-from-checksums", "--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(data)))).AwaitExit(0)
 	})
+}
+
+func TestAFileMayBecomeABrokenLinkThatTheVaultWouldNeverFollow(t *testing.T) {
+	for target, mayBeAway := range map[string]bool{
+		"/only/on/the/nodes": false,
+		"../../outside/b":    false,
+		"../disk/b":          true,
+		"../../alias/disk/b": true,
+		"../../broken/b":     true,
+	} {
+		t.Run(target, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				p, link := f.Peers[0], filepath.Join(f.Dir, DataName, "ref/b")
+				f.Vault.Put("ref/a", Chunks(1, "a"))
+				f.Vault.Put("ref/b", Chunks(1, "b"))
+				p.Start("get", p.URL()+"ref/").AwaitExit(0)
+				whole, err := TreeSum(p.Out)
+				f.Must(errors.Join(err, os.Remove(link), os.Symlink(target, link),
+					os.Symlink(DataName, filepath.Join(f.Dir, "alias")), os.Symlink(DataName+"/disk", filepath.Join(f.Dir, "broken"))))
+				if p.Start("get", p.URL()+"ref/"); mayBeAway {
+					refuses(p, "can no longer follow", whole)
+					return
+				}
+				p.AwaitExit(0)
+				if got, err := os.Readlink(filepath.Join(p.Out, "b")); got != target {
+					f.Errorf("the copy's link leads to %q (%v)", got, err)
+				}
+			})
+		})
+	}
 }

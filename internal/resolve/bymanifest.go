@@ -94,7 +94,7 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	} else if len(missing) > 0 {
 		return l, uploading{lacksSummed("the vault", missing)}
 	}
-	l.Modes, l.TopMode = source.TakeModes(ctx, src, l.Files)
+	l.Modes, l.TopMode, l.ModePages = source.TakeModes(ctx, src, l.Files)
 	l.Data, l.Heads = nameData(l.Files), len(l.Files)
 	return l, nil
 }

@@ -7,20 +7,46 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 )
+
+// modePatience is how long a mount may take to give a folder's mode, where a peer can do without that.
+const modePatience = 5 * time.Second
+
+// ModePage is the kind of the pages that PeekMode checks. TakeModes and FolderModes return one for each folder whose mode the source gave.
+const ModePage = backend.ModePage
+
+func modePage(prefix string, mode fs.FileMode) Page {
+	return Page{Kind: ModePage, Name: prefix, Entries: 1, Sum: backend.SumOf(mode)}
+}
+
+// PeekMode returns the Sum that a ModePage has now. A folder that is absent, or whose mount hangs, has not changed its mode.
+// A web server is not asked, since its answers about files keep the modes of their folders up to date.
+func PeekMode(ctx context.Context, s Source, p Page) dataset.Hash {
+	ctx, cancel := context.WithTimeout(ctx, modePatience)
+	defer cancel()
+	if mode, err := s.Traits().FolderMode(ctx, p.Name); err == nil {
+		return modePage(p.Name, mode).Sum
+	}
+	return p.Sum
+}
 
 // TakeModes returns, by name, the modes of the folders above some files that were found with no listing, and that of the
 // top folder. It moves a web server's modes of the files there too, since peers on mirrors that give none must have the same job.
-func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
+func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
 	traits := s.Traits()
 	if traits.FolderMode == nil {
-		return nil, 0
+		return nil, 0, nil
 	}
 	folderMode := func(prefix string) fs.FileMode {
-		if mode, err := traits.FolderMode(ctx, prefix); err == nil {
-			return mode
+		mode, err := traits.FolderMode(ctx, prefix)
+		if err != nil {
+			mode = 0o700 // the safe side
 		}
-		return 0o700 // the safe side
+		if mode != 0 {
+			pages = append(pages, modePage(prefix, mode))
+		}
+		return mode
 	}
 	modes = map[string]fs.FileMode{}
 	for i, f := range files {
@@ -33,23 +59,25 @@ func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[s
 			modes[dir] = fs.ModeDir | folderMode(dir+"/")
 		}
 	}
-	return modes, folderMode("")
+	top = folderMode("")
+	return modes, top, pages
 }
 
 // FolderModes returns what both a seal and the source now allow of each folder, and the mode of the top one.
 // Only a path can say, since a web server would have to be asked. A peer whose mount is absent or hangs goes by the seal.
-func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
-	const patience = 5 * time.Second
+func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
 	traits := s.Traits()
 	answers := traits.FolderMode != nil && traits.Origin == ""
 	folderMode := func(prefix string) fs.FileMode {
 		if !answers {
 			return 0
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, modePatience)
 		defer cancel()
 		mode, _ := traits.FolderMode(ctx, prefix) // which is 0 after an error
-		answers = ctx.Err() == nil
+		if answers = ctx.Err() == nil; mode != 0 {
+			pages = append(pages, modePage(prefix, mode))
+		}
 		return mode
 	}
 	modes, top = map[string]fs.FileMode{}, folderMode("")
@@ -60,5 +88,5 @@ func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes ma
 			modes[f.Name] = fs.ModeDir | dataset.BothAllow(f.Mode, now).Perm()
 		}
 	}
-	return modes, top
+	return modes, top, pages
 }

@@ -58,10 +58,11 @@ func (v *Vault) warmUp() error {
 	return err
 }
 
-// listedDigest is digest, but gives none for a version that is gone already. A reader that wants the file lists again.
+// listedDigest is digest, but gives none for a version that is gone already, or that the vault may not read.
+// A reader that wants the file lists again, or is denied it.
 func (v *Vault) listedDigest(f dataset.File) ([]byte, error) {
 	sum, err := v.digest(f)
-	if errors.Is(err, backend.ErrChanged) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, backend.ErrChanged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil, nil
 	}
 	return sum, err

@@ -26,7 +26,7 @@ type entry struct {
 	Mode    string    `json:"mode,omitempty"` // octal
 	Target  string    `json:"target,omitempty"`
 	ModTime int64     `json:"mtime_ns,omitempty"`
-	// Live marks a link that leads to something, so that a reader does not take it for one whose disk is away.
+	// Live marks a link that leads to something, or out of the vault, so that a reader does not take it for one whose disk is away.
 	Live bool `json:"live,omitempty"`
 	// Dated is as datedHeader.
 	Dated bool `json:"dated,omitempty"`
@@ -95,8 +95,8 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	for _, f := range files {
 		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link.String(), ModTime: f.ModTime, Dated: f.Dated}
 		if f.Link.String() != "" {
-			d, ok := v.config.Data.(interface{ Resolves(name string) bool })
-			e.Type, e.Live = "link", ok && d.Resolves(f.Name)
+			d, ok := v.config.Data.(interface{ MayBeAway(name string) bool })
+			e.Type, e.Live = "link", ok && !d.MayBeAway(f.Name)
 		} else if f.Mode.IsDir() {
 			e.Type = "directory"
 		}

@@ -412,3 +412,21 @@ func TestAFileIsNeverDescribedWithoutItsDigest(t *testing.T) {
 		t.Errorf("got %d, %v", answer.Code, answer.Header())
 	}
 }
+
+// private is data whose files the vault may list, but not read.
+type private struct{ Data }
+
+func (private) Open(string) (*Object, error) { return nil, os.ErrPermission }
+
+func TestAFileThatTheVaultMayNotReadFailsNoListing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	data, err := OnDisk(dir)
+	must(t, err)
+	v := newVault(t, Config{Data: private{data}, Digest: true})
+	must(t, os.WriteFile(filepath.Join(dir, "next.tmp"), []byte("so far"), 0o600))
+	answer := httptest.NewRecorder()
+	if v.ServeHTTP(answer, httptest.NewRequest("GET", "/", nil)); answer.Code != http.StatusOK || !strings.Contains(answer.Body.String(), "next.tmp") {
+		t.Errorf("got %d, %s", answer.Code, answer.Body)
+	}
+}

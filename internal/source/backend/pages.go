@@ -60,6 +60,7 @@ const (
 	// These two are HEADs that also heed the time of writing, as an empty marker keeps its ETag.
 	MarkerPage
 	SealPage
+	ModePage // the permissions of a folder, where a manifest spares the listing
 )
 
 // PageKeys is a little under the 1,000 that S3 gives for one request, so that a
