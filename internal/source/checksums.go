@@ -21,8 +21,8 @@ var (
 )
 
 // ParseChecksums reads what sha256sum or md5sum prints, with or without --tag, or openssl does,
-// and returns the checksums by name. A leading "./" is dropped from names. A file
-// that has both kinds is held to both.
+// and returns the checksums by name. Names lose any "./" and any doubled slash.
+// A file that has both kinds is held to both.
 func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	sums := map[string]dataset.Checksum{}
 	lines := bufio.NewScanner(textfile.NewReader(r))
@@ -75,10 +75,12 @@ func parseChecksumLine(line string) (name string, sum dataset.Checksum, err erro
 	}
 	switch sum, ok := backend.HexChecksum(digits); {
 	case ok && kind == hashOfLength[len(digits)]:
-		for strings.HasPrefix(name, "./") {
-			name = strings.TrimLeft(name[1:], "/")
+		for _, idle := range []string{"//", "/./"} { // not path.Clean, since ".." may follow a link
+			for strings.Contains(name, idle) {
+				name = strings.ReplaceAll(name, idle, "/")
+			}
 		}
-		if name != "" {
+		if name = strings.TrimPrefix(name, "./"); name != "" {
 			return strings.Clone(name), sum, nil // without the rest of the line
 		}
 	case kind != "" && kind != "MD5" && kind != "SHA256":
