@@ -122,6 +122,9 @@ func (b *fileImport) readOld(old int, data []byte) bool {
 	for from, to := range (depot.Remnants{old: b.base.remnants[old]}).OnlyOwn().IntactIn(b.base.Job, old, e, data) {
 		b.ownRuns = b.ownRuns.with(int(e.Offset)+from, int(e.Offset)+to)
 	}
+	for _, run := range b.base.runsOf(b.base.mixed[depot.Cut{Piece: old, Root: b.base.settled[old]}], old, e, int(e.Offset)) {
+		b.ownRuns = b.ownRuns.with(run[0], run[1])
+	}
 	return b.asRead[old] || !b.base.needsReadHashes()
 }
 

@@ -43,3 +43,21 @@ func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnChunksOfAMixedPieceOutlastAJobUnderTheCrashRule(t *testing.T) {
+	t.Parallel()
+	c := &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
+	first := newJob(t, func(s *job.Spec) { s.PieceChunks = 5 })
+	work(t, c.out, first, func(d *depot.Depot) { c.read(d, first, 0); write(t, d, first, 1, first.Layout.Pieces()) })
+	for _, j := range []*job.Job{newJob(t, nil), newJob(t, byCrashRule)} {
+		inherit(t, c.out, j)
+		work(t, c.out, j, func(d *depot.Depot) { check(t, d.Publish()) })
+	}
+	strict := newJob(t, moreLiars)
+	inherit(t, c.out, strict)
+	work(t, c.out, strict, func(d *depot.Depot) {
+		if served := c.read(d, strict, 0); !slices.Equal(served, []int64{5, 6, 7, 8, 9}) {
+			t.Errorf("it reads chunks %v, where only 5 to 9 came from another peer", served)
+		}
+	})
+}

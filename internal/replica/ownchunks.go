@@ -42,15 +42,26 @@ func (b *fileImport) ownIn(at dataset.Extent) (own depot.OwnChunks, count int) {
 }
 
 // offered returns the ranges of a file's extent in a settled piece that a base offers, as if the extent began at from.
-func (r *Replica) offered(file, piece, from int) (offered runs) {
+func (r *Replica) offered(file, piece, from int) runs {
 	e, own := r.Job.Layout.Extent(file, piece), r.onlyOwn[piece]
 	if own == nil {
 		return runs{{from, from + e.Size}}
 	}
-	for n, size := 0, r.Job.ChunkSize; n < e.Chunks; n++ {
-		if own.Has(nthChunk(r.Job.Layout, piece, e) + n) {
-			offered = append(offered, [2]int{from + n*size, from + min((n+1)*size, e.Size)})
+	return r.runsOf(own, piece, e, from)
+}
+
+// runsOf returns the ranges of an extent that are among some chunks of its piece, as if the extent began at from.
+func (r *Replica) runsOf(own depot.OwnChunks, piece int, e dataset.Extent, from int) (found runs) {
+	for n, size := 0, r.Job.ChunkSize; own != nil && n < e.Chunks; n++ {
+		if !own.Has(nthChunk(r.Job.Layout, piece, e) + n) {
+			continue
+		}
+		run := [2]int{from + n*size, from + min((n+1)*size, e.Size)}
+		if last := len(found) - 1; last >= 0 && found[last][1] == run[0] {
+			found[last][1] = run[1]
+		} else {
+			found = append(found, run)
 		}
 	}
-	return offered
+	return found
 }
