@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -22,6 +24,28 @@ func Disown(s *store.Store, r *store.Recovered, from, to int) {
 		s.Drop(p.Index)
 		return true
 	})
+	noteForgotten(s, r, from, to)
+}
+
+// DisownUnproven is Disown for all that rests on this disk's own reads alone: those that wait for a quorum, and the parts of pieces.
+func DisownUnproven(j *job.Job, s *store.Store, r *store.Recovered) {
+	unproven, kept := verify.Testify(j, forReplay(j).replay(r.Records)).Unproven, bitset.New(j.Layout.Pieces())
+	r.Pieces = slices.DeleteFunc(r.Pieces, func(p store.Piece) bool {
+		if kept.Put(p.Index, !unproven[p.Index]); unproven[p.Index] {
+			s.Drop(p.Index)
+		}
+		return unproven[p.Index]
+	})
+	from := 0
+	for _, to := range append(slices.Collect(kept.All()), j.Layout.Pieces()) {
+		if from < to {
+			noteForgotten(s, r, from, to)
+		}
+		from = to + 1
+	}
+}
+
+func noteForgotten(s *store.Store, r *store.Recovered, from, to int) {
 	r.Records = append(r.Records, forgetting(from, to))
 	s.Append(forgetting(from, to))
 }

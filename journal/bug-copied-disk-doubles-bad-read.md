@@ -1,0 +1,16 @@
+# A copied disk gave one bad read two votes
+
+**Showed.** Five members had liars declared and no hash. One read a flipped bit and was stopped, and its unfinished folder was copied to a second. All five then said `done` with the wrong bit. dea0d410 has it too.
+
+**Found by.** A model tester, on the promises.
+
+**Cause.** The record of an own read does not name its reader. So both members signed that read, and two votes were a quorum.
+
+**Fix.** Where liars are declared, the state folder notes which member it belongs to. A member that finds another member's name there drops the reads that have had no quorum, and any parts of pieces. It keeps all that a quorum has settled.
+A name that is no longer on the roster counts as this member's old one, so renaming a member costs no read.
+
+**Cost.** Members that swap names or disks in mid-sync buy their unconfirmed reads again.
+
+**Not covered.** A folder names nobody if only an earlier release, a follower or `--faults crash` has used it. Copies of such a folder, or of a former member's, are like members behind one stale cache: each counts against `--liars`.
+
+**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before.
