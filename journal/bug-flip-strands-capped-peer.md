@@ -2,7 +2,7 @@
 
 **Showed.** One member of four read a damaged piece shortly before it reached its ceiling. The others finished and had the piece, but it waited for ever, and they stayed for it.
 
-**Found by.** A model tester, on the core.
+**Found by.** A model tester, on the promises. dea0d410 has it too.
 
 **Cause.** A read that the seal or a quorum contradicts is repeated, and until then no copy of that piece is taken. The budget refused the second read.
 

@@ -18,6 +18,12 @@ So no program keeps both the first promise and the fourth. We could drop every l
 Both reused that file every night. In the end a peer of each had the same names and modes in its state folder, and the same kinds of record in its journal, the mark included. Files have the vault's times, and only the lock and one empty folder keep a time from the first night.
 That says when the night was, and not which release ran. The fleet's saved own reads are no help either: nobody honest has read a forged chunk, and its liars can claim that they have.
 
+**Why nothing short of a whole night's reads will do.** Take an honest history, and any chunk that the liars could have won under 0790001. Since they chose their places, that is any chunk.
+There is a second history in which they did win it, and in which the vault's true bytes differ from the copy in that chunk alone. Records, listings and the messages of liars can be the same in both.
+Honest peers can differ only in who remembers reading the chunk, and liars can claim that memory. Those are fewer than ℓ, and the orders that would give their number a meaning are the ones that the liars chose.
+So only a new read of that very chunk tells the two apart. A fleet that reads a fraction q of the chunks again misses the forgery with a chance of at least 1-q, for the chunk that it is least likely to read.
+To miss it only with `--risk`, it must read nearly all, each by a new quorum. That is the bill of a first night, for every large fleet with no hash whose last job was a later night of dea0d410.
+
 An operator who did run 0790001 knows what the record does not, and syncs once with a hash, a seal or `--risk 0`.
 
 **Test.** `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` shows the fix. `TestAForgeryThatWasImportedTwiceIsNotBelieved` is expected to fail. Both write such records themselves.

@@ -14,5 +14,6 @@ And followers that took them from members which were still staying waited for ev
 A hang is worse than a failure whose advice works, so all of it was undone.
 
 **Left.** The number of the try must be part of what is signed, and the fleet must agree on it. A new `--seed` does just that, as the error says.
+No program can do it unasked without reading saved chunks again. The disks, the flags and the vault's answers to `HEAD` are the same before the purge and after it. So a rerun that finishes after the purge also reads in every rerun before it, and under every hash that is simply wrong.
 
 **Test.** `TestTheSameCommandFinishesOnceASharedCacheIsPurged` is expected to fail. It also shows that way on.

@@ -21,11 +21,10 @@ Every run is listed, in its order. No figure is that of one change alone.
 **Forgers with no hash now cost seven times the reads, and over twice the time.** That misses the scenario's goals of 26 shares and 1.6 floors.
 We had [expected twice the reads](one-read-one-vote.md), from simulations of 24 and 100 peers, and were wrong to take that for a bound.
 
-We put it down to the rule that a convict lowers no quorum, though no run isolated that change. dea0d410 convicted the 300 early, and then needed few readers for each piece.
+The cause is the rule that a convict lowers no quorum, as [smaller fleets confirm](proven-convicts.md). dea0d410 convicted the 300 early, and then needed few readers for each piece.
 Now they cost what 300 silent peers do, for which `mete plan` forecasts 121 shares in both builds. So the worst that liars can choose to do
 is about what it was. The rule stays, since without it a few flipped bits let one liar forge a file.
 
-Counting only convictions that a full quorum has upheld might win most of it back. It is safe only while liars and misled peers together
-number at most ℓ, and was not built.
+Counting only convictions that a full quorum has upheld wins most of it back. We [built that, and undid it](proven-convicts.md), as it is less safe.
 
 [A slow disk](cost-of-durable-counts.md) was timed apart.

@@ -13,7 +13,7 @@ Bills are means of three simulated nights. Among 800 real peers the gap [is far 
 The second option is on the branch `second-read-before-conviction`. It is cheaper, but a stale cache gives the same bytes twice, and ten of its eleven wrong copies had one.
 It was built without the rule for own reads, so the first column does not isolate the counting of convicts.
 
-Asking for a quorum only once a read is challenged was not built, since a peer could finish before the challenge came. Nor was counting only upheld convictions, since one flip would then let ℓ liars win.
+Asking for a quorum only once a read is challenged was not built, since a peer could finish before the challenge came. Counting only upheld convictions was [built later, and undone](proven-convicts.md).
 
 ## What the simulator found
 
