@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
@@ -100,4 +101,18 @@ func TestASingleFileOpensWithItsSourceThoughItHadToBeHashed(t *testing.T) {
 	must(t, store.Reclaim(mem, at.out, func(string) bool { return true }))
 	at.finish(newJob("2", dataset.File{Size: 10, Mode: 0o644}))
 	equal(t, "its mode", at.stat("").Perm, 0o644)
+}
+
+// A tool such as jdupes makes one file of two that are alike. Neither name outlasts the copy.
+func TestAnEditToTwoLinkedFilesOfOneCopyIsInDoubt(t *testing.T) {
+	t.Parallel()
+	at, disk := inMemory(t)
+	at.finish(newJob("1", dataset.File{Name: "a", Size: 9, ModTime: second}, dataset.File{Name: "b", Size: 9, ModTime: second}))
+	must(t, errors.Join(disk.Remove(at.out+"/b"), disk.Link(at.out+"/a", at.out+"/b")))
+	must(t, store.Reclaim(disk, at.out, func(string) bool { return true })) // as a rerun does
+	at.scribble(at.out+"/a", 0)
+	must(t, disk.SetTime(at.out+"/a", second))
+	at.reclaim()
+	at.finish(tree("2"))
+	equal(t, "the edit is set aside", len(at.setAside()) > 0, true)
 }
