@@ -1,4 +1,4 @@
-# A version that was fetched again during its hook never got the hook's index
+# A version that is fetched again during its hook never gets the hook's index (open)
 
 **Found by** a model tester, on the operator's tools. Release dea0d410 has it too.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The hook's success was recorded for the version's name, which by then was another folder's.
 
-**Fix.** If the agent has found the version removed during a run, that run is not recorded, and the switch to the new folder starts another.
-[The limit of three removals](bug-hook-removes-version-rebuys.md) applies. To compare the folder's inode was weighed, but ext4 gives the new folder the old one's number.
+**Tried, and undone.** A run was not recorded if the agent had found its version removed meanwhile. A model tester then showed that a hook
+which moves its version away and works on succeeded three times, and had the release bought four times (moving-hook-runs-thrice). That is plainer use.
 
-A hook that ends before the agent has noticed the removal, within two of its checks, still counts as a success. That looks just like a hook
-which moves its version away as its last step, and such a hook must not run twice.
+**Left.** The agent cannot see who removed the version. If it was the hook, that must not run again, and if it was the operator, it must.
+An open descriptor would tell a move from a deletion, but a hook may also copy its version and then delete it.
 
-**Test.** `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns`, which failed before.
+**Tests.** `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` is expected to fail. `TestAHookThatMovesItsVersionAwayAndWorksOnRunsOnce` failed under the fix that was undone.

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"mete/internal/knownbug"
 )
 
 func TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns(t *testing.T) {
@@ -15,5 +18,18 @@ func TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns(t *testing.T) {
 	p.await(t, "will be fetched again(?s:.*)msg=switched", 1)
 	check(t, os.WriteFile(filepath.Join(k.dir, "resume"), nil, 0o600))
 	p.await(t, "the hook succeeded", 1)
-	k.expect("out/p0/current/index", "A")
+	var broken error
+	if !indexed() {
+		broken = errors.New("the hook counts as a success, and the version has no index")
+	}
+	knownbug.Expect(t, "refetch-in-hook-loses-index", broken)
+}
+
+func TestAHookThatMovesItsVersionAwayAndWorksOnRunsOnce(t *testing.T) {
+	k := newKeeper(t, "--hook", `cat "$1/db" >> runs; rm -rf live; mv "$1" live; until [ -e resume ]; do sleep 0.05; done`)
+	p := k.agent()
+	p.await(t, "will be fetched again(?s:.*)msg=switched", 1)
+	check(t, os.WriteFile(filepath.Join(k.dir, "resume"), nil, 0o600))
+	p.await(t, "the hook succeeded", 1)
+	k.expectNoFurtherRun("A")
 }
