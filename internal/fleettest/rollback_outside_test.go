@@ -1,8 +1,10 @@
 package fleettest
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -35,4 +37,18 @@ func TestARollbackToAFolderElsewhereStandsUntilTheNextRelease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheNextReleaseIsClosedWhereAFolderElsewhereWas(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		good := filepath.Dir(k.WriteFile("good/db", []byte("A")))
+		k.Must(errors.Join(os.Chmod(k.link()+"/db", 0o644), os.Chmod(k.link(), 0o755), os.Remove(k.link()), os.Symlink(good, k.link())))
+		k.Must(errors.Join(os.Chmod(good, 0o750), os.Chmod(good+"/db", 0o600)))
+		_ = os.Chown(good, 12345, -1) // only root can
+		k.release("B")
+		top, err := os.Stat(k.link())
+		if k.Must(err); k.modeOf(".") != 0o750 || k.modeOf("db") != 0o600 || top.Sys().(*syscall.Stat_t).Uid == 12345 {
+			k.Errorf("it has the modes %v and %v, or another owner", k.modeOf("."), k.modeOf("db"))
+		}
+	})
 }

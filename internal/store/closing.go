@@ -47,6 +47,8 @@ type Closing struct {
 	Pruned int64
 	// Shut means that the top of the first model has had a chmod since it went out of use.
 	Shut bool
+	// Foreign means that the models are no copies of mete's. They can only narrow access, and so hand on no owner or group.
+	Foreign bool
 }
 
 // Apply closes a finished copy wherever the operator has closed the models, which may be of other releases.
@@ -109,7 +111,7 @@ func (like Closing) narrowed(e standingEntry, other Allowed) standingEntry {
 	if most.Perm&disk.OwnerExec == 0 { // it was no program
 		most.Perm |= most.Perm & disk.AllRead >> 2
 	}
-	if other.Changed > e.info.Changed || e.info.Type == 0 && e.info.Changed <= like.Pruned {
+	if !like.Foreign && (other.Changed > e.info.Changed || e.info.Type == 0 && e.info.Changed <= like.Pruned) {
 		e.Access = e.Access.WithUsersOf(most)
 	}
 	if !e.SameUsers(most) {
