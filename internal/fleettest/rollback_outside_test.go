@@ -52,3 +52,17 @@ func TestTheNextReleaseIsClosedWhereAFolderElsewhereWas(t *testing.T) {
 		}
 	})
 }
+
+func TestAVersionThatCurrentReachesThroughAnotherLinkIsNotPruned(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.release("BC")
+		folders, _ := k.kept()
+		k.flags = append(k.flags, "--keep", "1")
+		k.again(func() {
+			k.Must(errors.Join(os.Symlink(folders[0], k.Out+"/good"), os.Remove(k.link()), os.Symlink("good", k.link())))
+		})
+		if k.shown() != "A" {
+			k.Errorf("it shows %q", k.shown())
+		}
+	})
+}
