@@ -1,12 +1,17 @@
 package fleettest
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // A follower behind NAT calls out as usual, but the address that the others see refuses.
@@ -45,4 +50,45 @@ func TestWaitPassesNoFollowerWhoseDatasetCannotStart(t *testing.T) {
 		wait.AwaitExit(3)
 		wait.Await("1 failed")
 	})
+}
+
+func TestWaitHasEachMirrorChecked(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"crash", "byzantine"} {
+		t.Run(faults, func(t *testing.T) {
+			Run(t, 3, func(all *Fleet) {
+				f := &waitFleet{Fleet: all, operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
+				var published, mirrored atomic.Bool
+				const mirror = VaultHost + ":80"
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+					day := "monday"
+					if mirrored.Load() || published.Load() && r.Host != mirror {
+						day = "friday"
+					}
+					if w.Header().Set("ETag", `"made-on-a-`+day+`"`); r.URL.Path != "/a" {
+						http.NotFound(w, r)
+						return
+					}
+					http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(Chunks(30, day)))
+				})
+				for n, p := range f.Peers {
+					p.Start("agent", "http://"+[]string{mirror, mirror, VaultHost}[n]+"/a", "--dataset", "a", "--faults", faults, "--settle", "1s", "--every", "10000h")
+				}
+				f.Peers.Await("switched")
+				published.Store(true)
+				wait := f.wait("30s")
+				var broken error
+				if <-wait.exited; wait.status != 3 {
+					broken = fmt.Errorf("status exited with %d, and no agent has the release", wait.status)
+				}
+				if faults == "byzantine" { // where only the operator's own agent checks
+					knownbug.Expect(f, "wait-asks-lagging-mirror", broken)
+				} else {
+					f.Must(broken)
+				}
+				mirrored.Store(true)
+				f.wait("5m").AwaitExit(0)
+			})
+		})
+	}
 }

@@ -11,6 +11,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -72,6 +73,8 @@ type Report struct {
 	Unnamed   bool `json:"unnamed,omitempty"`   // it is an agent, and Dataset is only the end of its URL
 	Ambiguous bool `json:"ambiguous,omitempty"` // the question named none of its several datasets
 
+	Mirror string `json:"mirror,omitempty"` // the same for agents that look for a new version in the same places
+
 	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
 	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
 	Met      []string `json:"met,omitempty"`      // some followers, for mesh.ParseFollower
@@ -118,7 +121,7 @@ func readReport(from io.Reader) (*Report, error) {
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &j.ID, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &j.ID, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
@@ -183,6 +186,7 @@ type Reporter struct {
 	Met func(limit int) (addresses []string, total int)
 
 	mu     sync.Mutex
+	mirror string
 	poll   func() protocol.Status // nil until the first job
 	began  time.Time
 	report Report
@@ -225,6 +229,13 @@ func (r *Reporter) SetPlace(place string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Place = place
+}
+
+// SetMirror says where an agent looks for a new version. Only a short hash of that is reported.
+func (r *Reporter) SetMirror(places ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mirror = short(sha256.Sum256([]byte(strings.Join(places, "\n"))))
 }
 
 // SetFollower says whether the node takes no part in the reads of the job being followed.
@@ -274,7 +285,7 @@ func (r *Reporter) current() (Report, bool) {
 	}
 	// A long reason would push the whole Report past what its reader takes.
 	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
-	now.Protocol, now.Dataset, now.Succeeded = job.Version, printable(r.Dataset, maxWord), r.succeeded
+	now.Protocol, now.Dataset, now.Succeeded, now.Mirror = job.Version, printable(r.Dataset, maxWord), r.succeeded, r.mirror
 	if now.Failed != "" {
 		now.Done, now.Waiting = false, ""
 	}

@@ -131,9 +131,10 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
 	target               mesh.Target
-	agrees               bool // it is convicted, but reports that it is done with the fleet's digest
-	get                  bool // as in Report
-	agent, own, checking bool // as in Report and peerRecord
+	agrees               bool   // it is convicted, but reports that it is done with the fleet's digest
+	get                  bool   // as in Report
+	mirror               string // likewise
+	agent, own, checking bool   // as in Report and peerRecord
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -239,7 +240,7 @@ func (v *View) countAccusations(records []peerRecord) {
 func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
-		p.Version, p.Protocol = r.Version, r.protocol()
+		p.Version, p.Protocol, p.mirror = r.Version, r.protocol(), r.Mirror
 		p.agent, p.get, p.own, p.checking = r.Agent, r.Get, w.own, w.checking
 	}
 	if v.onJob(w) {

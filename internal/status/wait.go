@@ -2,7 +2,7 @@ package status
 
 // 'mete status --wait' succeeds only on positive evidence, and View.Unfinished alone decides whether there is enough:
 //
-//   - An agent has checked the vault since the command began, and is done with what it found.
+//   - An agent has checked the vault since the command began, and is done with what it found. So has one for each mirror.
 //     A fleet that is known to have only gets needs no check, since no node of it would move to a newer version.
 //   - The job is of the dataset and the roster that were asked for.
 //   - Every node that is known is done with that job, and with the same digest. Silence is not done.
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,6 +51,8 @@ func (v *View) Unfinished(tolerated int) string {
 		return "too few agents have checked the vault for a newer version; where peers may lie, that takes the --key, --cert or --secret of a running agent, on its own host, or a viewer's --cert"
 	case v.checksLacking((*Peer).finished) > 0:
 		return "no agent has finished checking the vault for a newer version"
+	case len(v.uncheckedMirrors((*Peer).finished)) > 0:
+		return "the agents read several mirrors, and not each has been checked for a newer version"
 	}
 	return ""
 }
@@ -102,6 +105,18 @@ func (v *View) checksLacking(counts func(*Peer) bool) int {
 	return lacking
 }
 
+// uncheckedMirrors returns those that an agent which counts could check, and none has been asked to. One mirror may lag behind another.
+func (v *View) uncheckedMirrors(counts func(*Peer) bool) map[string]bool {
+	unchecked, checked := map[string]bool{}, map[string]bool{}
+	for _, p := range v.Peers {
+		if p.mirror != "" && v.mayCheck(&p) && counts(&p) {
+			unchecked[p.mirror], checked[p.mirror] = true, checked[p.mirror] || p.checking
+		}
+	}
+	maps.DeleteFunc(unchecked, func(mirror string, _ bool) bool { return checked[mirror] })
+	return unchecked
+}
+
 // mayCheck reports whether a peer would check the vault for this operator, and could be believed.
 func (v *View) mayCheck(p *Peer) bool {
 	if v.Job != nil && v.Job.Byzantine && v.asViewer {
@@ -134,13 +149,14 @@ func (w *Watcher) Await(ctx context.Context, tolerated int) (*View, error) {
 // askForChecks has as many agents check the vault as are lacking. One that has failed, stalled or gone is replaced.
 func (w *Watcher) askForChecks(ctx context.Context, v *View) {
 	sound := func(p *Peer) bool { return p.State == Done || p.State == Working || p.State == Astray || p.agrees }
-	lacking := v.checksLacking(sound)
+	lacking, unchecked := v.checksLacking(sound), v.uncheckedMirrors(sound)
 	order := rand.Perm(len(v.Peers))
 	slices.SortStableFunc(order, func(a, b int) int { return int(oneIf(v.Peers[b].own) - oneIf(v.Peers[a].own)) })
 	var calls sync.WaitGroup
 	for _, i := range order {
-		if p := &v.Peers[i]; lacking > 0 && !p.checking && v.mayCheck(p) && sound(p) {
+		if p := &v.Peers[i]; (lacking > 0 || unchecked[p.mirror]) && !p.checking && v.mayCheck(p) && sound(p) {
 			lacking--
+			delete(unchecked, p.mirror)
 			calls.Go(func() { w.askForCheck(ctx, p) })
 		}
 	}
