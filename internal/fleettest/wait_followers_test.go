@@ -92,3 +92,18 @@ func TestWaitHasEachMirrorChecked(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForgetsAFollowerBehindNATOnceThatHasExited(t *testing.T) {
+	Run(t, 2, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: all.Followers(2), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Net.Refuse(f.nodes.Names()...)
+		f.Peers.Agent("--settle", "1s")
+		f.nodes[0].Agent("--settle", "1s")
+		f.nodes[1].Get("--linger", "20s").AwaitExit(0)
+		wait := f.wait("30s")
+		time.Sleep(10 * time.Second)
+		f.nodes[0].Stop()
+		f.succeeds(wait, f.Peers)
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +27,16 @@ import (
 const (
 	// Under introduceProtocol the caller sends a line with its address. The callee accepts with one byte.
 	introduceProtocol = "mete-introduce"
+	accepted          = 1
+	acceptedUnreached = 2   // that address has refused the callee, which so cannot see the caller leave
+	goodbyeMark       = "-" // comes before the address, when such a caller does
 
 	introductions = 4  // so many nodes are to know a follower
 	mostTried     = 16 // nodes in a round
 
 	introduceTimeout = 10 * time.Second
 	callBackTimeout  = 2 * time.Second // the follower holds an admission slot meanwhile
+	goodbyeTimeout   = time.Second
 	reintroduceEvery = 2 * time.Minute
 )
 
@@ -55,10 +60,29 @@ func (h *Host) answerIntroduction(ctx context.Context, from Remote, conn net.Con
 	if _, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated); err != nil {
 		return
 	}
-	if address, ok := h.meet(stated, conn.RemoteAddr().String()); ok {
-		conn.Write([]byte{1}) // a caller that has gone needs no answer
-		h.followers.probe(address, func() bool { return h.isRefusedAt(ctx, address) })
+	if stated, leaves := strings.CutPrefix(stated, goodbyeMark); leaves {
+		h.followers.sawLeave(stated, conn.RemoteAddr().String())
+	} else if address, ok := h.meet(stated, conn.RemoteAddr().String()); ok {
+		answer := byte(accepted)
+		if h.followers.probe(address, func() bool { return h.isRefusedAt(ctx, address) }) {
+			answer = acceptedUnreached
+		}
+		conn.Write([]byte{answer}) // a caller that has gone needs no answer
 	}
+}
+
+// sayGoodbye tells the nodes that cannot call this follower that it leaves. To one that misses this, it is silent.
+func (h *Host) sayGoodbye() {
+	ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for to, said := range h.unreachedBy.Range {
+		self := said.(introduction)
+		self.address = goodbyeMark + self.address
+		h.unreachedBy.Delete(to)
+		calls.Go(func() { _ = h.introduceTo(ctx, self, to.(Target)) }) // the callee only hangs up
+	}
+	calls.Wait()
 }
 
 // isRefusedAt calls a follower back, which shows what a later refusal there will mean to 'mete status'.
@@ -150,7 +174,11 @@ func (h *Host) introduceTo(ctx context.Context, self introduction, to Target) er
 			return ErrSelf
 		}
 		fmt.Fprintln(conn, self.address) // if this fails, so does the read
-		_, err := io.ReadFull(conn, make([]byte, 1))
+		var answer [1]byte
+		_, err := io.ReadFull(conn, answer[:])
+		if answer[0] == acceptedUnreached {
+			h.unreachedBy.Store(to, self)
+		}
 		return err
 	})
 	if err == nil && call.Callee.Index == fleet.NoMember {

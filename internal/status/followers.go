@@ -46,14 +46,14 @@ type follower struct {
 	source source        // the best that has named it
 	named  time.Time
 
-	uncallable bool // a member has found that its port refuses while it runs
+	unreachedBy []mesh.Target // the members that last said that its port refuses while it runs
 }
 
 // hasLeft reports whether it is gone from an address at which it could be called.
-func (f *follower) hasLeft() bool { return f.gone && (!f.uncallable || f.report != nil) }
+func (f *follower) hasLeft() bool { return f.gone && (len(f.unreachedBy) == 0 || f.report != nil) }
 
 // hearOf notes some entries of a list of followers. The lock is held.
-func (w *Watcher) hearOf(entries []string, by source) {
+func (w *Watcher) hearOf(entries []string, by source, namer mesh.Target) {
 	room := maxFollowers
 	if by == byFollower {
 		room = maxHearsay
@@ -64,7 +64,11 @@ func (w *Watcher) hearOf(entries []string, by source) {
 			w.followers[address] = &follower{peerRecord: peerRecord{address: address}}
 		}
 		if f := w.followers[address]; f != nil && by >= f.source {
-			f.named, f.source, f.uncallable = time.Now(), by, f.uncallable || uncallable && by == byMember
+			f.named, f.source = time.Now(), by
+			f.unreachedBy = slices.DeleteFunc(f.unreachedBy, func(t mesh.Target) bool { return t == namer })
+			if uncallable && by == byMember {
+				f.unreachedBy = append(f.unreachedBy, namer)
+			}
 		} else if f == nil && by == byMember {
 			w.dropped = time.Now()
 		}

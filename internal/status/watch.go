@@ -127,7 +127,7 @@ func (w *Watcher) Refresh(ctx context.Context) *View {
 	joined, _ := w.network.JoinAddresses(ctx) // a name that has no address is then called in vain
 	w.mu.Lock()
 	w.followRoster()
-	w.hearOf(joined, byOperator)
+	w.hearOf(joined, byOperator, mesh.Target{})
 	for _, address := range joined[:min(len(joined), maxMet)] {
 		if f := w.followers[address]; f != nil {
 			f.joined = true
@@ -225,7 +225,7 @@ func (w *Watcher) askIfDue(answers []chan struct{}, q question, record *peerReco
 			met := w.update(q, &p)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.hearOf(met, q.word)
+			w.hearOf(met, q.word, q.to)
 			close(*asking)
 			*record, *asking = p, nil
 		})
