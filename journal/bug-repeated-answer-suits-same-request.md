@@ -7,9 +7,10 @@ confirm a read of a file that had changed since.
 
 **Cause.** [The guard](repeated-answers.md) refused only answers to other requests.
 
-**Fix.** A connection never carries the same `HEAD` or listing twice in a row. That costs a new connection for each such
-request, as when an idle agent polls only its marker. Reads are exempt, since each names its version. A copy that comes
-later, after other answers, is still taken for the same request's.
+**Fix.** A connection never carries the same `HEAD` or listing twice. Reads are exempt, since each names its version.
+The first fix looked only at a connection's last request, and so missed a copy that came after other answers.
 
-**Test.** `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` in internal/source/rest.
-`TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` is expected to fail.
+**Cost.** A request that recurs takes a new connection each time, as when an idle agent polls its marker, or a `HEAD` confirms each read of a file with no hash.
+Once it has cost one kept connection it goes apart from them, so that reads do not keep starting slowly.
+
+**Tests.** `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` and `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` in internal/source/rest.

@@ -59,6 +59,5 @@ Two tests went with the burst path: `TestInABurstEachRequestFaresAsWithNetHTTP` 
 many URLs, in tests that count requests. They now send `Content-Location`, and the counts are unchanged.
 
 ## What remains
-- A copy that [comes late](bug-repeated-answer-suits-same-request.md), and is accepted for the very same request, leaves the true answer waiting. That is caught next, unless the file or folder changed between the two requests.
 - If a refusal is repeated in place of a range, the server has billed one read that mete does not count.
 - A server that gives one client another's answer is no different from one that lies.

@@ -43,6 +43,9 @@ var ErrRepeated = errors.New("the vault's answer is the same as its answer to an
 type repeatGuard struct {
 	kept   *pool
 	single *http.Transport // makes a connection for each request
+	// recurring has the subjects of some requests that have cost a kept connection by being made again, as one that confirms
+	// reads is. Those go by single from then on, so that the reads keep their connections.
+	recurring [256]atomic.Uint32
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
@@ -85,14 +88,23 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
 	e := &exchange{fingerprint: fingerprint{subject: subjectOf(r, read.file, http.StatusOK), foreseen: read.foresee(r)}}
 	asked := request{r.Method, subjectOf(r, dataset.File{}, http.StatusOK)}
+	unranged, recurring := r.Header.Get("Range") == "", &g.recurring[asked.subject%uint32(len(g.recurring))]
+	if unranged && recurring.Load() == asked.subject {
+		return g.single.RoundTrip(r)
+	}
 	var traced *http.Request
 	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if e.begin(keptConnOf(info.Conn)); e.conn.lastAsked == asked && r.Header.Get("Range") == "" || e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
+		if e.begin(keptConnOf(info.Conn)); unranged && slices.Contains(e.conn.asked, asked) {
+			recurring.Store(asked.subject)
 			e.conn.drop()
-		} else if len(e.conn.answers) >= maxAnswers {
+		} else if e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
+			e.conn.drop()
+		} else if max(len(e.conn.answers), len(e.conn.asked)) >= maxAnswers {
 			traced.Close = true
 		}
-		e.conn.lastAsked = asked
+		if unranged {
+			e.conn.asked = append(e.conn.asked, asked)
+		}
 	}}))
 	resp, err := g.kept.take().RoundTrip(traced)
 	if err != nil {
@@ -180,10 +192,10 @@ type request struct {
 type keptConn struct {
 	net.Conn
 	// turn is held from before a request is written until its answer is in answers. net/http may hand the connection on sooner.
-	turn      sync.Mutex
-	answers   []fingerprint
-	lastAsked request     // a copy of its answer would pass for a new one, so it is not asked again here at once
-	dropped   atomic.Bool // it is to carry no more requests, though the last answer may still be arriving
+	turn    sync.Mutex
+	answers []fingerprint
+	asked   []request   // with no range. A copy of the answer would pass for a new one, so none is asked again here
+	dropped atomic.Bool // it is to carry no more requests, though the last answer may still be arriving
 }
 
 // keptConnOf returns the keptConn beneath any TLS, or nil.

@@ -17,7 +17,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/faketime"
-	"mete/internal/knownbug"
 	"mete/internal/source/backend"
 )
 
@@ -235,10 +234,8 @@ func TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		var broken error
 		if s.connections == 1 {
-			broken = fmt.Errorf("the third request took the first one's answer")
+			t.Error("the third request took the first one's answer")
 		}
-		knownbug.Expect(t, "repeated-answer-suits-same-request", broken)
 	})
 }
