@@ -7,6 +7,9 @@ with 1, and blames the credentials or the server's ranges.
 
 **Cause.** Both answers are final.
 
-**Still open.** No mend was tried. Nothing saved is lost. To ask again for a range may have a whole file billed each time.
+**Fix, for the 403.** A read that is denied is made once more, after a pause. A denial is not billed.
 
-**Test.** `TestOneOddAnswerEndsNoGet` in internal/fleettest shows it.
+**Still open for the range.** The vault may have billed the whole file for that answer. To go on would either leave `done`'s count of reads below the vault's,
+or charge the peer for the file and so pass its ceiling. We built neither. The sync stops, and nothing saved is lost.
+
+**Test.** `TestOneOddAnswerEndsNoGet` in internal/fleettest has both cases, and the second is expected to fail.

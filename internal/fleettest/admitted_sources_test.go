@@ -28,7 +28,11 @@ func TestOneOddAnswerEndsNoGet(t *testing.T) {
 					}
 					return message == "denied access"
 				})
-				knownbug.Expect(f.T, "odd-answer-ends-get", refusalOf(s.start(f.Peers[0], "get", "--trust-mtime"), message))
+				if run := s.start(f.Peers[0], "get", "--trust-mtime"); message == "denied access" {
+					f.Peers[0].AwaitDone()
+				} else {
+					knownbug.Expect(f.T, "odd-answer-ends-get", refusalOf(run, message))
+				}
 			})
 		})
 	}

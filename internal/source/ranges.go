@@ -158,7 +158,7 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 		}
 		return nil
 	})
-	if err == nil || Fatal(err) {
+	if err == nil || Fatal(err) && !errors.Is(err, errRangeDenied) {
 		return err
 	} else if errors.Is(err, rest.ErrRepeated) {
 		return nil
