@@ -18,4 +18,8 @@ the two times. We keep the refusal, which comes before any read. The error and t
 The same holds for what is left of html-index-refuses-sound-redirects: a small stub in an HTML index, which is redirected to an older
 and larger file. We weighed reading the index's sizes. But a file that has shrunk, on a mirror that is behind, shows just those sizes and times.
 
+It holds for zoned-index-refuses-sound-mirror too, which a model tester found. An HTML index shows 13:00, every file is redirected, and the mirror says 12:05 UTC.
+Either the index is an hour east of UTC and the mirror was filled five minutes later, or the index is in UTC and the mirror lacks a release.
+No answer names the zone (`TestAnIndexEastOfUTCMayLeadToAMirrorThatKeepsNoTimes` in internal/source/web).
+
 **Test.** `TestAMirrorMayBeFilledBeforeTheListedTree` in internal/fleettest shows it.

@@ -18,6 +18,8 @@ starts after the overwrite has saved nothing, and blended its reads with the oth
 **Costs.** Up to 16 more `HEAD`s for each look at such a tree, and one for each such object where the store lists other times by habit.
 A small object outside the sample stops the sync for as long as it alone is listed with another time than it is served with.
 That is the open bug unsampled-time-is-refused, which `TestOneSmallObjectMayBeListedWithAnotherTime` shows.
+Its reader sees just what it would after an overwrite under a lagging listing, when other peers may hold the old bytes. Only a `HEAD` for every
+object from every peer would tell the two apart, and we have not built that.
 
 **Tests,** in internal/fleettest: `TestARerunUnderALaggingListingKeepsNoOldPieces`, `TestALateMemberUnderALaggingListingTakesNoOldPieces`
 and `TestALaggingListingDoesNotExcuseAFirstRead` fail without the fix. `TestAStoreThatListsOtherTimesNeedsNoSums` guards the sound store.

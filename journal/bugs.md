@@ -436,6 +436,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
 - [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
 - [broken-call-delays-exit](bug-broken-call-delays-exit.md): A call that broke just before `done` kept the last peer for ten minutes
+- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
 - [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
 - [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
@@ -474,6 +475,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [early-seal-fails-stage](bug-early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
 - [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
 - [emptied-folder-fails-stage](bug-emptied-folder-fails-stage.md): Half an upload failed `stage` in four more ways
+- [emptied-folder-strands-late-agent](bug-emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty
 - [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
 - [ended-rollback-reopens-copy](bug-ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
@@ -505,6 +507,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
 - [full-pipe-delays-stage-stop](bug-full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
 - [future-mtime-hangs-on-apache](bug-future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
+- [gateway-clock-hides-overwrite](bug-gateway-clock-hides-overwrite.md): A gateway whose clock was ahead let an overwrite blend
 - [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
 - [google-managed-key-skips-crc](bug-google-managed-key-skips-crc.md): Under a customer-managed key, Google's files went unchecked
 - [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
@@ -512,17 +515,20 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
 - [guess-spreads-past-its-hash](bug-guess-spreads-past-its-hash.md): One peer's guess reached the whole fleet, and outlived the hash that was to judge it
 - [guessed-bytes-outlive-seal](bug-guessed-bytes-outlive-seal.md): Another file's bytes reached a copy after a guess under the direct rule
+- [gzipped-manifest-is-refused](bug-gzipped-manifest-is-refused.md): A manifest that was stored with gzip was refused on S3 and the web
 - [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
 - [held-copy-keeps-its-port](bug-held-copy-keeps-its-port.md): A holder kept `--port` open
 - [higher-beta-drops-matched-files](bug-higher-beta-drops-matched-files.md): A higher --beta dropped files that had matched their hash
 - [hooks-version-is-pruned](bug-hooks-version-is-pruned.md): A version was pruned under a hook that could not be killed
 - [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
+- [html-index-ignores-stale-file](bug-html-index-ignores-stale-file.md): A cached old file was copied beside the new release, though the index showed its age
 - [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
 - [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
 - [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen (open) (open, at least in part)
 - [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
 - [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
+- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
 - [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
@@ -553,6 +559,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
+- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
 - [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
 - [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
@@ -666,6 +673,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
 - [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
 - [restart-undoes-rollback-to-backup](bug-restart-undoes-rollback-to-backup.md): A restart undid a rollback to a version in a backup
+- [restarted-agent-exits-in-upload](bug-restarted-agent-exits-in-upload.md): An agent that restarted during an upload exited
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy

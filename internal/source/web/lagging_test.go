@@ -2,8 +2,11 @@ package web
 
 import (
 	"net/url"
+	"errors"
 	"strings"
 	"testing"
+
+	"mete/internal/knownbug"
 	"time"
 )
 
@@ -75,4 +78,13 @@ func TestAServersOwnFileIsStaleOnlyIfNoZoneExplainsIt(t *testing.T) {
 			t.Errorf("%s: %q are stale, not %q", name, got, want)
 		}
 	}
+}
+
+func TestAnIndexEastOfUTCMayLeadToAMirrorThatKeepsNoTimes(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if len(laggingAmong([]sighting{{name: "a", ahead: hour - 5, redirected: true}})) > 0 {
+		broken = errors.New("a mirror that was filled five minutes later is called lagging")
+	}
+	knownbug.Expect(t, "mirror-filled-first-is-refused", broken)
 }
