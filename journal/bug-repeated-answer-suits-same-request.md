@@ -12,5 +12,7 @@ The first fix looked only at a connection's last request, and so missed a copy t
 
 **Cost.** A request that recurs takes a new connection each time, as when an idle agent polls its marker, or a `HEAD` confirms each read of a file with no hash.
 Once it has cost one kept connection it goes apart from them, so that reads do not keep starting slowly.
+A 600 MiB file from nginx under TLS took 82 and 93 connections for 700 requests, where it had taken 58 and 68. It took 1.2 and 1.4 s, against 1.0 and 1.1,
+on a busy machine and with other changes in the build.
 
 **Tests.** `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` and `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` in internal/source/rest.

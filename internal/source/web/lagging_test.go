@@ -1,8 +1,8 @@
 package web
 
 import (
-	"net/url"
 	"errors"
+	"net/url"
 	"strings"
 	"testing"
 
