@@ -12,6 +12,8 @@ At first this went by change times, so a `chown -R` undid such a rollback (chown
 
 **Limit.** On a disk that keeps none, or after a restore that writes into the existing files or skips them, the agent still reports a rollback, and says how to end it.
 
+A model tester also saw it with a backup of this release, restored over a running agent. The likely cause is that the agent sees the link come back before the history does.
+
 **Why that is left.** If the backup's version is still kept, `rsync` brings back nothing but the link. An operator who rolls back by copying a saved link
 into place leaves the very same disk. To take both for a restore would put a rejected release back in silence, whereas the present mistake is reported, with its remedy.
 

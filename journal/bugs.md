@@ -456,6 +456,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
+- [deduped-edit-is-deleted](bug-deduped-edit-is-deleted.md): An edit to two linked files of one copy was deleted
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
 - [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted (narrowed, and open) (open, at least in part)
 - [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
@@ -643,7 +644,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
 - [recut-publishes-failed-object](bug-recut-publishes-failed-object.md): An object that had failed its MD5 was published, once it fitted in one piece
 - [redirected-folder-called-lagging](bug-redirected-folder-called-lagging.md): A folder on another server was taken for a lagging mirror
-- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index
+- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index (open)
 - [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
 - [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
 - [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
@@ -651,6 +652,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
 - [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (open, at least in part)
 - [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
+- [release-reopens-pointed-folder](bug-release-reopens-pointed-folder.md): The release after a rollback to another folder was more open than that folder
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
 - [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
 - [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
@@ -671,6 +673,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
+- [restart-prunes-aliased-version](bug-restart-prunes-aliased-version.md): A version that `current` reached through another link was pruned
 - [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
 - [restart-undoes-rollback-to-backup](bug-restart-undoes-rollback-to-backup.md): A restart undid a rollback to a version in a backup
 - [restarted-agent-exits-in-upload](bug-restarted-agent-exits-in-upload.md): An agent that restarted during an upload exited
