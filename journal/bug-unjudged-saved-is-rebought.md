@@ -31,5 +31,6 @@ We first withheld `saved` under the vault's own sums too. A sync of one file fro
 
 **Left.** If the vault withdraws a hash in mid-sync, pieces that were called saved are still read again in these cases: one of them is damaged; the ETag is only an mtime, so the file may have changed;
 the pieces have another size or kind of root now; the disk has no room for both jobs' files; or the wait is given up.
+A model tester also saw such a piece read again, with the hash still there, when a lone run was followed by a job with liars, which signs no piece that is in doubt.
 
 **Test.** `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` is expected to fail.

@@ -730,6 +730,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
 - [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
 - [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
+- [spot-checks-strand-capped-peer](bug-spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling
 - [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
 - [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
 - [stage-bills-wrong-aws-profile](bug-stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
@@ -797,6 +798,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
 - [waking-orphan-fails-rerun](bug-waking-orphan-fails-rerun.md): A rerun of `stage` failed with "in use" when the last run's peer woke up to stop
+- [weaker-rerun-demotes-finished-copy](bug-weaker-rerun-demotes-finished-copy.md): An idle run under a weaker declaration makes the next stricter one buy the copy again (open)
 - [widened-program-stays-unrunnable](bug-widened-program-stays-unrunnable.md): A program that first came as 744 stayed so when the source made it 755
 - [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
 - [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy

@@ -48,7 +48,7 @@ Each pass was by a model tester that had written none of the code, on the real p
 - A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed. A cause that fits is [mended](bug-new-times-fill-tight-disk.md).
 - One paused agent may have said `done` after another machine took over its output. That showed, and is [mended](bug-lapsed-machine-acts-on.md).
 - A paused machine's late removal, pruning or write on a shared output was not fenced, though its publishing was. [Part of that](bug-late-call-outlasts-claim.md) remains.
-- Seeds 213 and 232 of the test of saved chunks fail. CI does not run them.
+- Seeds 213 and 232 of the test of saved chunks failed. Both [are mended](bug-third-change-rebuys-own-reads.md), but a few others still fail.
 - `internal/fleettest` failed once with a sealed peer stuck at 69%. The test's name was lost, and it has not recurred.
 
 ## Leads from the later passes
