@@ -9,4 +9,7 @@ exited with 0, and the folder was gone from the copy. With no seal, `get` stoppe
 
 **Fix.** Peers ask, unless the seal records that it was made with `--skip-denied-links`. That is a new optional field of the seal's index, which older releases ignore.
 
+**Cost.** A peer that missed the one seal with that flag stops at the next, until it is given `--skip-unfit-seal` (missed-seal-refuses-closed-folder, found by a model tester).
+We do not carry the flag over to later seals, since one use would then turn the guard off for good.
+
 **Test.** `TestASealOfAListingDropsDeniedFilesOnlyIfItsPublisherSaysSo` in internal/fleettest.

@@ -22,7 +22,7 @@ func (s *site) listSums(names ...string) string {
 	return s.WriteFile("SUMS", list)
 }
 
-func TestAFileThatIsServedOlderThanItsIndexShowsIsWaitedOut(t *testing.T) {
+func TestAFileThatIsServedOlderThanItsIndexShowsIsNotCopied(t *testing.T) {
 	t.Parallel()
 	for server, c := range map[string]struct {
 		dialect
@@ -40,11 +40,16 @@ func TestAFileThatIsServedOlderThanItsIndexShowsIsWaitedOut(t *testing.T) {
 				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 					stale := r.URL.Path == "/vault/a" && time.Since(published) < c.cached
 					if w.Header().Set("Server", server); stale {
-						s.serveFile(w, r, Chunks(2, "old"), time.Unix(900_000_010, 0).Add(-c.older))
+						s.serveFile(w, r, Chunks(1, "old"), time.Unix(900_000_010, 0).Add(-c.older))
 					}
 					return stale
 				})
-				s.start(f.Peers[0], "get", "--trust-mtime")
+				if s.start(f.Peers[0], "get", "--trust-mtime"); server != "lighttpd" {
+					f.Peers[0].AwaitFailure("a cache serves")
+					s.start(f.Peers[0], "get", "--trust-mtime", "--skip-unfit-seal").AwaitExit(0) // for an index whose times are wrong
+					time.Sleep(c.cached)
+					s.start(f.Peers[0], "get", "--trust-mtime")
+				}
 				f.Peers[0].AwaitDone()
 			})
 		})

@@ -52,5 +52,5 @@ func (r *Reader) StillLeads(ctx context.Context) error {
 
 // Lags is the ErrChanged of a file in Listing.Lagging.
 func Lags(name string) error {
-	return fmt.Errorf("%w: %q is redirected to an older file than the one that is listed; run again once the mirror has caught up", ErrChanged, name)
+	return fmt.Errorf("%w: %q is redirected to an older file than the one that is listed, or a cache serves such a file; run again once the cache or the mirror has caught up", ErrChanged, name)
 }

@@ -94,6 +94,9 @@ func (s *Server) getEntries(ctx context.Context, folder *url.URL) (index, *http.
 	defer func() { s.arriving.Add(-int64(entries.Len())) }()
 	err = parseListing(resp, func(e entry) error {
 		if s.options.IgnoreETags { // each server may have its own times too
+			if e.bare {
+				s.listsBare.Store(true)
+			}
 			e = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, Live: e.Live, bare: true}
 		}
 		if entries.Add(e); s.arriving.Add(1) > dataset.MaxEntries || tally.Count(len(e.Name)+len(e.Type)+len(e.Modified)+len(e.ETag)+len(e.SHA256)+len(e.Mode)+len(e.Target)) != nil {
