@@ -74,3 +74,22 @@ func TestALateFollowerDrawsNobodyFromOneThatIsFetching(t *testing.T) {
 		followers[0].AwaitExit(0)
 	})
 }
+
+func TestALateFollowerDrawsNobodyToAJobThatTooFewCouldRead(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		s, followers := newGateway(f), f.Followers(2)
+		away, late := followers[0], followers[1]
+		s.start(away, "get").Await(`"event":"start"`)
+		f.Net.Pause(away.Name)
+		s.start(f.Peers[0], "get", stay...)
+		for _, p := range f.Peers[1:] {
+			s.start(p, "get")
+		}
+		f.Peers[1:].AwaitExit(0)
+		s.put("a", s.uploaded)
+		s.start(late, "get").Await(`"mismatch"`)
+		time.Sleep(2 * time.Minute)
+		f.Net.Heal()
+		away.AwaitDone()
+	})
+}

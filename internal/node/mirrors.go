@@ -1,5 +1,14 @@
 package node
 
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/mesh"
+)
+
 // ShouldUnite reports whether this node can finish, or leave, only in the job that leaves out its files' versions:
 // those have split the fleet so that no part can finish, or others have found that and moved on.
 func (n *Node) ShouldUnite() bool {
@@ -41,4 +50,45 @@ func (n *Node) freeToMove() bool {
 		return fleetStays || s.Waiting != ""
 	}
 	return !owed.Followers && (fleetStays || n.cfg.Linger != UntilFleetDone)
+}
+
+// MayReadAnew is the last condition for that move. Unless a member needs it, enough nodes to finish a job must answer a call.
+func (n *Node) MayReadAnew(ctx context.Context) bool {
+	const atOnce = 16
+	if n.memberApart.Load() {
+		return true
+	}
+	id, err := n.cfg.Identity()
+	if err != nil {
+		return false
+	}
+	var lacking atomic.Int64
+	lacking.Store(int64(n.job.Peers - n.job.Faulty - 1))
+	var calls errgroup.Group
+	calls.SetLimit(atOnce)
+	for _, to := range n.otherReaders(id.Self) {
+		calls.Go(func() error {
+			if lacking.Load() > 0 && n.mesh.Answers(ctx, id, to) {
+				lacking.Add(-1)
+			}
+			return nil
+		})
+	}
+	return calls.Wait() == nil && lacking.Load() <= 0
+}
+
+// otherReaders returns the other members or, with no roster, some nodes that could take seats.
+func (n *Node) otherReaders(self int) (others []mesh.Target) {
+	if n.job.Seats {
+		for _, address := range n.mesh.Host().Known(4 * n.job.Peers) {
+			others = append(others, mesh.At(address))
+		}
+		return others
+	}
+	for peer := range n.cfg.Roster.Peers {
+		if peer != self {
+			others = append(others, mesh.Member(peer))
+		}
+	}
+	return others
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"mete/internal/fleet"
+	"mete/internal/mesh"
 )
 
 // ReachesNewcomer calls one of the members that only the next roster has, and reports whether it is running.
@@ -12,7 +13,7 @@ func (n *Node) ReachesNewcomer(ctx context.Context, next *fleet.Roster) bool {
 	for _, peer := range rand.Perm(len(next.Peers)) {
 		if _, known := n.cfg.Roster.Find(next.Peers[peer].Key); !known {
 			id, err := n.cfg.Access.Identity(next, n.cfg.Key)
-			return err == nil && n.mesh.Answers(ctx, id, peer)
+			return err == nil && n.mesh.Answers(ctx, id, mesh.Member(peer))
 		}
 	}
 	return false

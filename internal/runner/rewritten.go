@@ -9,6 +9,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/node"
 	"mete/internal/resolve"
 )
 
@@ -18,14 +19,14 @@ import (
 // ErrRewritten ends a Run that follows the vault, as ErrResealed does.
 var ErrRewritten = errors.New("some objects were written again under their ETags; joining the peers that have seen that")
 
-// awaitRewrite returns what rewritten finds, or nil when ctx ends. met counts the other versions that nodes have shown.
-// Each new one prompts a look, which is followed up since a listing may lag. Both kinds of gap double, so liars can prompt only a few looks.
-func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, met func() int) *resolve.Listing {
+// awaitRewrite returns what rewritten finds, once n may move to that, or nil when ctx ends.
+// Each other version that n meets prompts a look, which is followed up since a listing may lag. Both kinds of gap double, so liars can prompt only a few looks.
+func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, n *node.Node) *resolve.Listing {
 	var looked time.Time
 	known, prompts, followUps := 0, 0, 0
 	due := func(earlier int) bool { return time.Since(looked) >= backoff.Doubled(leastGap, Never, earlier) }
 	for backoff.Sleep(ctx, leastGap) == nil {
-		switch count := met(); {
+		switch count := n.VersionsWorthJoining(); {
 		case count > known && due(prompts):
 			known, prompts, followUps = count, prompts+1, 1
 		case count > 0 && due(followUps):
@@ -33,7 +34,7 @@ func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, met func() int) *
 		default:
 			continue
 		}
-		if l := r.rewritten(ctx, j); l != nil {
+		if l := r.rewritten(ctx, j); l != nil && n.MayReadAnew(ctx) {
 			return l
 		}
 		looked = time.Now()
