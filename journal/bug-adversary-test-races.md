@@ -14,7 +14,7 @@ That is no fault: an exposed peer's votes count for nothing either, and the nigh
 **Fix.** Of the test. The case keeps its fleet, its faults and its other limits. The conviction is demanded of ten simulated nights with these forgers, in which honest peers hear them first.
 The case "hostile peers" still wants the lab's adversary convicted among real processes.
 
-**Cost.** A conviction of these very forgers is no longer demanded of real processes.
+**Later.** The lab now goes on after `done` until a conviction comes. With that the case had one in all of 348 runs, so it demands one again.
 
 **Tried.** We guessed that the orders sometimes left the forgers nothing to forge. They had forged in each failed run that we counted.
 

@@ -96,7 +96,7 @@ The test of an open row is expected to fail.
 | Four mocks that send `Content-Location` | One no longer does. The other three also run without it, and then allow each request one repeat, which is [the price of that guard](repeated-answers.md) |
 | The simulator took a stale cache for a liar | Mended: `TestDrawnNightsWithMisledPeers` |
 | The race detector skips the core and the simulator | It still does, and `TestTheCoreAndItsSimulatorStartNoGoroutine` now holds them to the reason |
-| Two tests of convictions | [Not restored](leads-of-dea0d410/core.md), as they wanted one outcome of a race |
+| Two tests of convictions | [Restored](leads-of-dea0d410/core.md), but the conviction may come after `done` |
 | `TestAStrangerCostsFewLooks` | Restored by `TestAStrangerCostsAWaitingPeerFewLooks`. A waiting peer rightly lists the vault, so its listings are bounded, not forbidden |
 | `TestARosterThatKeepsChangingHoldsUpNoSync` | Restored, in fake time, by `TestASyncFinishesBetweenTwoRosters` |
 | `TestASealThatComesBetweenTwoRunsCostsNothingSaved` | Restored, in fake time, by `TestASealThatFollowsAStopInMidReadCostsNothing` |

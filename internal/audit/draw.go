@@ -31,7 +31,7 @@ type Night struct {
 	Parts  []int  `json:",omitempty"` // the sizes, over and over, of the hashed parts in which S3 holds each file
 
 	silence time.Duration // for its Watchers; tests shorten it
-	until   Kind          // if set, nobody can finish before the record has such an entry
+	until   Kind          // if set, the night goes on after done until the record has such an entry
 }
 
 // A Role is one peer's part in a night.

@@ -76,11 +76,10 @@ func TestFleets(t *testing.T) {
 				{"name": "miser", "count": 1, "attacks": ["withhold", "oversize"]}],
 			"limits": {"liars_caught": 1}`,
 
-		// Whether these forgers are caught is a race here. TestBuriedForgeriesConvictTheirSigners holds that, with the timing fixed.
 		"the adversary": `"vault": {"bytes": 2000001, "chunk_bytes": 500, "publishes": "checksum"}, "declare": {"faults": "byzantine", "beta": 0.25},
 			"args": ["--patience", "1s"], "stagger": "500ms",
 			"groups": [{"name": "forgers", "count": 2, "attacks": ["bury", "squat"]}, {"name": "leech", "count": 1, "attacks": ["leech"]}],
-			"limits": {"disk_copies": 1.2, "extra_disk_mb": 100}`,
+			"limits": {"liars_caught": 1, "disk_copies": 1.2, "extra_disk_mb": 100}`,
 
 		"half may lie": `"vault": {"bytes": 500001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.5},
 			"groups": [{"name": "liars", "count": 7, "forge_one_in": 5, "collude": true}]`,
