@@ -7,7 +7,7 @@ with 1, and blames the credentials or the server's ranges.
 
 **Cause.** Both answers are final.
 
-**Fix, for the 403.** A read that is denied is made once more, after a pause. A denial is not billed.
+**Fix, for the 403.** A read of data that is denied is made once more, after a pause. A denial is not billed.
 
 **Still open for the range.** The vault may have billed the whole file for that answer. To go on would either leave `done`'s count of reads below the vault's,
 or charge the peer for the file and so pass its ceiling. We built neither. The sync stops, and nothing saved is lost.
