@@ -55,6 +55,15 @@ The same 1,000 nights were played again later, and gave 39 again. On 33, every s
 On the other six, one was still running when it went down, a few seconds at most before the last exit. Those were not traced message by message.
 So the 10 of 991d55c and an exit within a round trip cannot both be had. We kept the exit.
 
+A least stay that counts from the start of the run would leave longer runs as they are. It was played on the same nights:
+
+| No member exits before | 0 s | 10 s | 30 s | 60 s |
+|---|--:|--:|--:|--:|
+| Nights of 1,000 that leave a peer without its copy | 39 | 33 | 11 | 2 |
+
+So it takes over 30 s to match 991d55c. That was not adopted. It gains only because simulated nights are short: on 36 of the 39 the last drawn fault comes within 30 s.
+A real sync of minutes would gain nothing, while every small `get`, and every rerun with nothing to fetch, would take over half a minute.
+
 ## Fewer rules
 
 We looked for rules that would replace those for [a new seal or roster](../docs/design/leaving.md#a-new-seal-or-roster), and built neither of these.

@@ -15,8 +15,15 @@ copy, and exits with 1 if the bytes turn out to differ. Peers on mirrored bucket
 model tester). A note beside the output now keeps the times under which its bytes were found again. A `get` that is killed before that
 still loses those reads. They have [their own count](bug-reupload-passes-max-reads.md) for `--max-reads`.
 
-**Still open** for a follower, whose word makes no member read anything again: `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`.
-A model tester found two more gaps. With no roster, a node of another job has no seat here, and so prompts no look
-(reupload-strands-seated-node, `TestANodeWithNoRosterFinishesAfterARepeatedUpload`). And a finished `get` leaves if the object is uploaded once more while it serves (second-reupload-scatters-fleet, which has no Go test).
+**Further gaps,** found by a model tester, and mended. A follower's word prompted no look, and with no roster nobody's did (reupload-strands-seated-node).
+Any node's now does. And a finished `get` left if its own read met yet another upload (second-reupload-scatters-fleet). It now moves on to that.
 
-**Test.** `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest` in internal/fleettest.
+The first form moved any lingering node. A model tester showed that the last member then left the only job that could be finished, and
+stranded a paused follower or a slow member (late-follower-strands-paused-one). So a node first calls the others, and moves only if k − f are running.
+
+**Still open** if fewer are. Only a read can show that the bytes are the same, and those that are left may not read so much.
+`TestALateFollowerDrawsNobodyToAJobThatTooFewCouldRead` marks that. An unfinished `get` whose own read meets an upload still stops, and says to run it again.
+
+**Tests,** in internal/fleettest, each seen to fail without its fix: that one, `TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`,
+`TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`, `TestANodeWithNoRosterFinishesAfterARepeatedUpload` and
+`TestFinishedMembersStayThoughAnObjectIsUploadedYetAgain`.

@@ -15,7 +15,9 @@ So a follower that is alone also calls the members that only the new roster has,
 
 **Left.** With no hash, the signatures that remain may be too few. The follower then waits for members, [as a new one does](bug-new-roster-strands-last-followers.md).
 A model tester saw that in 3 runs of 6, after one rekey among four members (rekey-strands-hashless-follower). dea0d410 finishes, since it believes the retired key.
-A finished node collects only ℓ+1 done messages. Collecting more would cover a single rekey, but keeps every follower's links open for longer. That was not built.
-`TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired` is expected to fail.
+A finished follower collected only ℓ+1 done messages. It now collects one more, and keeps its links for that up to 30 s, if k − f members can provide it.
+`TestAFollowerThatWasAwayFinishesWithNoHashWhicheverKeyIsRetired` failed in 2 runs of 5 before, and in none of 15 after.
+Two rekeys can still leave too few, and so can one in a fleet of 2f+1. Where at most ℓ old keys remain, no program could tell the copy from a forgery.
+`TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired` shows that case, and is expected to fail.
 
 **Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` and `TestAFollowerThatWasAwayFindsAMemberThatOnlyTheNewRosterHas` in internal/fleettest, which failed before.

@@ -13,7 +13,8 @@ the others look once more, under the same seed and roster. If they find none eit
 
 **Cost.** A host that lacks the source interrupts the others once.
 
-**Left.** Once the data has changed in a run, a missing marker is waited for without end, by the code, even if the other hosts have found it.
-They may have looked between two uploads. `TestAHostThatAloneLacksTheMarkerAfterAReleaseFails` plays that to the coordinator, and is expected to fail.
+**Kin.** Once the data had changed in a run, a missing marker was waited for without end, even if the other hosts had found it (markerless-host-holds-stage).
+They may have looked between two uploads. So after 15 minutes all look again as in a first round, and the path above decides. A host that has had the marker in this run
+first uses up the run's tries, at 15 minutes each. `TestAHostThatAloneLacksTheMarkerAfterAReleaseFails` plays that to the coordinator, and failed before. It was not tried with real hosts.
 
 **Test.** `TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease`, `TestALateHostWhoseMountPointLacksTheMarkerFails`.

@@ -1,10 +1,13 @@
 package fleettest
 
 import (
+	"errors"
 	"net/http"
 	"sync"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // Outside AWS, the same bytes make a new job each time that they are uploaded. Nodes that began before that join those that began after it.
@@ -91,5 +94,10 @@ func TestALateFollowerDrawsNobodyToAJobThatTooFewCouldRead(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		f.Net.Heal()
 		away.AwaitDone()
+		var broken error
+		if late.Count(DoneEvent) == 0 {
+			broken = errors.New("the late follower waits beside a member that has the same bytes")
+		}
+		knownbug.Expect(f, "midsync-reupload-strands-member", broken)
 	})
 }

@@ -1,0 +1,17 @@
+# `status --wait` took a follower behind NAT to have left
+
+**Found by** a model tester, on the operator's tools.
+
+**How it showed.** A follower in a container with no published port was still fetching, and `--wait` exited with 0. dea0d410 has it too.
+
+**Cause.** The address that members saw refused calls, and a refusal meant that the follower had left.
+
+**Fix.** A node calls a new follower back at its introduction. After two refusals it marks the address in its list, and `mete status` then counts that follower as silent.
+
+A model tester found that such a follower then failed every wait for an hour after it had exited (left-nat-follower-fails-wait). It is now told that it cannot be called, and says when it exits.
+
+**Cost.** Four more handshakes for each follower. One that cannot be called is never seen to be done, so a wait needs `--tolerate` while it runs, and for an hour if it is killed. It takes up to a second longer to exit.
+
+**Limits.** The mark comes about a second after the follower starts. A firewall that refuses only the operator's machine looks as before; that was not tried.
+
+**Test.** `TestWaitPassesNoFollowerWhosePortHasAlwaysRefused` and `TestWaitForgetsAFollowerBehindNATOnceThatHasExited` in internal/fleettest, which failed before.
