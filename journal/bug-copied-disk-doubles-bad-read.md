@@ -1,4 +1,4 @@
-# A copied disk gave one bad read two votes
+# A copied disk gave one bad read two votes (open in part)
 
 **Showed.** Five members had liars declared and no hash. One read a flipped bit and was stopped, and its unfinished folder was copied to a second. All five then said `done` with the wrong bit. dea0d410 has it too.
 
@@ -11,6 +11,7 @@ A name that is no longer on the roster counts as this member's old one, so renam
 
 **Cost.** Members that swap names or disks in mid-sync buy their unconfirmed reads again.
 
-**Not covered.** A folder names nobody if only an earlier release, a follower or `--faults crash` has used it. Copies of such a folder, or of a former member's, are like members behind one stale cache: each counts against `--liars`.
+**Left.** nameless-disk-doubles-bad-read: a folder names nobody if only an earlier release, a follower or `--faults crash` has used it. Copies of such a folder, or of a former member's, are like members behind one stale cache: each counts against `--liars`.
+To distrust them all would make every member that upgrades, or is renamed, in mid-sync buy its saved reads again.
 
-**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before.
+**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote` is expected to fail.

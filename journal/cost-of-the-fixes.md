@@ -25,6 +25,6 @@ The cause is the rule that a convict lowers no quorum, as [smaller fleets confir
 Now they cost what 300 silent peers do, for which `mete plan` forecasts 121 shares in both builds. So the worst that liars can choose to do
 is about what it was. The rule stays, since without it a few flipped bits let one liar forge a file.
 
-Counting only convictions that a full quorum has upheld wins most of it back. We [built that, and undid it](proven-convicts.md), as it is less safe.
+Counting only convictions that a full quorum has upheld wins most of it back. We [built that, and undid it](proven-convicts.md), as we could not show it to be as safe.
 
 [A slow disk](cost-of-durable-counts.md) was timed apart.

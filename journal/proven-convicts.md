@@ -1,6 +1,6 @@
 # Convicts lower no quorum, even once a quorum has proved their lie
 
-**Decision:** we built a rule that wins back most of the bill among forgers, and undid it, because it is less safe. Commit b4d4e8bd has the code.
+**Decision:** we built a rule that wins back most of the bill among forgers, and undid it, because its argument for safety has a gap. Commit b4d4e8bd has the code.
 
 ## The problem
 
@@ -26,7 +26,8 @@ Of 2,000 drawn nights with small quorums, liars and misled peers, none had a wro
 
 ## Why it was undone
 
-A model tester found the hole by reading. The thresholds bound a set of peers that is chosen *without regard to the orders*. Misled peers need not be such a set.
+A model tester found the gap by reading. It is an argument only: two runs of 102 real peers gave no wrong copy, and we do not know why.
+The thresholds bound a set of peers that is chosen *without regard to the orders*. Misled peers need not be such a set.
 Suppose that the vault damages one piece for a few seconds, in another way for each reader. The victims are exactly that piece's first readers, and they are one [team](teams.md), which also heads many other pieces.
 A true quorum then forms further down the order, and strikes them all. A few liars can now forge any other piece of that team, though liars and misled peers together number under ℓ.
 Without the rule, the victims' differing roots add up to nothing, and the copy is exact.
