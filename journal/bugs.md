@@ -447,6 +447,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [closing-hours-stall-begun-sync](bug-closing-hours-stall-begun-sync.md): A sync that began just before `--hours` closed stalled until the next day
 - [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
 - [convict-strands-bystanders](bug-convict-strands-bystanders.md): With all the declared liars at work, one flipped bit stranded the peers that had read nothing wrong
+- [copied-disk-doubles-bad-read](bug-copied-disk-doubles-bad-read.md): A copied disk gave one bad read two votes (open in part)
 - [crashing-follower-holds-fleet](bug-crashing-follower-holds-fleet.md): A follower that kept failing kept the members from exiting
 - [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
@@ -491,6 +492,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
 - [fallback-page-passes-for-marker](bug-fallback-page-passes-for-marker.md): A server's page for missing names passed for the marker
 - [flip-among-liars-strands-reader](bug-flip-among-liars-strands-reader.md): With all the declared liars at work, one flipped bit stranded its reader
+- [flip-strands-capped-peer](bug-flip-strands-capped-peer.md): A flipped bit stranded a peer that had used up `--max-reads`
 - [flip-strands-hashless-fleet](bug-flip-strands-hashless-fleet.md): With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open) (open, at least in part)
 - [flipped-spot-check-admits-forgery](bug-flipped-spot-check-admits-forgery.md): A flipped spot check let one liar forge a file
 - [folder-order-hides-new-files](bug-folder-order-hides-new-files.md): On a store that lists folder by folder, new files were left out
