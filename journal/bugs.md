@@ -505,7 +505,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [frozen-done-host-goes-unnamed](bug-frozen-done-host-goes-unnamed.md): A host that froze after `done` was never named
 - [frozen-host-strands-returning-host](bug-frozen-host-strands-returning-host.md): A frozen host kept late hosts from their copies
 - [full-disk-drops-seal-count](bug-full-disk-drops-seal-count.md): A read of a seal on a full disk went uncounted
-- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
+- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end (open in part)
 - [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
 - [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
 - [full-pipe-delays-stage-stop](bug-full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
