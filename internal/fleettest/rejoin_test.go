@@ -101,3 +101,17 @@ func TestALateFollowerDrawsNobodyToAJobThatTooFewCouldRead(t *testing.T) {
 		knownbug.Expect(f, "midsync-reupload-strands-member", broken)
 	})
 }
+
+func TestAGetFinishesThoughItsOwnReadMeetsTheSameBytesUploadedAgain(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newGateway(f)
+		again := sync.OnceFunc(func() { s.put("a", s.uploaded) })
+		s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("Range") != "" {
+				again()
+			}
+			return false
+		})
+		knownbug.Expect(f, "reupload-stops-unfinished-get", refusalOf(s.start(f.Peers[0], "get"), "written again"))
+	})
+}

@@ -107,3 +107,23 @@ func TestWaitForgetsAFollowerBehindNATOnceThatHasExited(t *testing.T) {
 		f.succeeds(wait, f.Peers)
 	})
 }
+
+func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
+	Run(t, 1, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Net.Refuse(f.last().Name)
+		f.Peers.Agent("--settle", "1s")
+		f.nodes.Agent("--settle", "1s")
+		time.Sleep(20 * time.Second) // in which it introduces itself several times
+		f.Net.Partition(f.nodes.Names(), f.Peers.Names())
+		f.last().Stop()
+		f.Net.Heal()
+		wait := f.wait("30s")
+		var broken error
+		if <-wait.exited; wait.status != 0 {
+			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
+		}
+		knownbug.Expect(f, "killed-nat-follower-fails-wait", broken)
+	})
+}
