@@ -798,7 +798,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
 - [wait-asks-lagging-mirror](bug-wait-asks-lagging-mirror.md): `status --wait` believed one agent on a lagging mirror (open, at least in part)
 - [wait-passes-failed-follower](bug-wait-passes-failed-follower.md): `status --wait` passed over a follower whose dataset could not start
-- [wait-passes-follower-behind-nat](bug-wait-passes-follower-behind-nat.md): `status --wait` took a follower behind NAT to have left
+- [wait-passes-follower-behind-nat](bug-wait-passes-follower-behind-nat.md): `status --wait` took a follower behind NAT to have left (open, at least in part)
 - [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
