@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // listSums writes a list of checksums for some of the site's files, and returns its path.
@@ -180,5 +182,36 @@ func TestAnAgentSeesAnExcludedObjectLeaveItsFolderEmpty(t *testing.T) {
 		if !Until(func() bool { _, err := os.Stat(filepath.Join(p.Out, "current", "logs")); return err == nil }) {
 			f.Error("it keeps a job that no new agent would share")
 		}
+	})
+}
+
+func TestAnAgentSyncsOnceACacheLetsGoOfAnOldFile(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newSite(f, asHTML), f.Peers[0]
+		s.put("a", Chunks(1, "a"))
+		s.put("READY", Chunks(1, "ready"))
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/vault/a" {
+				s.serveFile(w, r, Chunks(1, "old"), time.Unix(800_000_000, 0))
+			}
+			return r.URL.Path == "/vault/a"
+		})
+		s.start(p, "agent", "--trust-mtime", "--marker", "READY").Await("a cache serves")
+		f.Vault.Intercept(s.serve)
+		p.AwaitCurrent()
+	})
+}
+
+func TestAPeerMayMissTheSealThatLeftOutADeniedFolder(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newSite(f, asHTML), f.Peers[0]
+		s.put("a", Chunks(1, "a"))
+		s.put("sub/b", Chunks(1, "b"))
+		s.start(p, "get", "--trust-mtime").AwaitExit(0)
+		s.denies.Store(true)
+		seal := []string{"seal", "http://" + VaultHost + "/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize)}
+		f.Mete(append(seal, "--skip-denied-links")...)
+		f.Mete(seal...)
+		knownbug.Expect(f.T, "missed-seal-refuses-closed-folder", refusalOf(s.start(p, "get"), "may be denied"))
 	})
 }
