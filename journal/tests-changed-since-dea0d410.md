@@ -3,6 +3,7 @@
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
 of those that it doubted. It read as far as 2809a008, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
+The last section is by another reader, and takes precedence over the rows above it.
 
 ## Weakened, and left so
 
@@ -122,3 +123,24 @@ Unless the fix was undone, an ordinary test now asserts the marked case, with th
 - The three planted bugs about a gate's debtors, and "nobody stays for a follower", were run in their new text, and each was caught.
 - Ten planted bugs whose meaning, test or complaint had changed were run, and each was caught. The others only follow the code's new text.
 - The other changes add cases, or follow a new signature, message or mock.
+
+## From e3f61e5e to 1a8a3d0e
+
+A model developer read these, and wrote none of those in the table. No test that e3f61e5e had is weakened.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `TestOneNodeThatBlamesASoundSealFailsNoOther`, `TestHoldersWaitForVacantSeatsBesideAFailedNode` | The stale nodes start two minutes early. With seats there are two of them, and the first test has six nodes for four. | Right. The old forms demanded that the stale node fail, which was the bug. Their old fleets and timing were run, demanding that it finish instead, and passed. |
+| `TestAPeerThatFindsTheSealWrongStays` | The peer may fail only once two others have complained. | Right, for the same reason. |
+| The audit's true-count | A new job that finds the true copy published counts from zero. | Right. The check applies only while there has been one version, so that copy is this night's. A new test holds the four cases beside it. |
+| `TestTheLiarsTakePart` | No chunk is withheld, and the conviction may come after `done`. | As strict: it still demands a conviction and no violation. It passed five runs. |
+| `TestFleets/the_adversary` | It demands a caught liar again. | Stricter. By its author's account it had failed 3 runs of 120 before the lab waited after `done`, for a cause that was not traced. |
+| `TestAHostThatAloneLacksTheMarkerAfterAReleaseFails` | It has lost its mark, and its mock hosts follow the new rounds. | Right, and it has two more cases. Its old mock was not run. |
+| `TestAFileThatIsServedOlderThanItsIndexShowsIsNotCopied` (new) | Except on lighttpd, `get` now fails where it waited, and `--skip-unfit-seal` lets it finish while the cache is stale. | Weaker than its first form, since the fix itself changed. Without that flag it still demands that nothing stale is published. |
+
+These lost their marks, and demand at least what they did: `TestAPageOfASealOutlastsANewRoster`, `TestAPeerBehindAStaleCacheFinishesUnderASeal`,
+`TestAFollowerOutwaitsARestartOfAllButAStaleMember`, `TestANodeWithNoRosterFinishesAfterARepeatedUpload`,
+`TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain`, and the denial in `TestOneOddAnswerEndsNoGet`.
+
+The reader made three changes itself, so those have had no second reader. Two planted bugs follow moved code, and were run and caught. A test's mount moved
+into a helper. And `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` (new) got a mark when [its fix was undone](bug-refetch-in-hook-loses-index.md).
