@@ -654,7 +654,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
 - [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (open, at least in part)
 - [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
-- [release-reopens-closed-backup](bug-release-reopens-closed-backup.md): The release after a rollback to a backup can be more open than that backup (open)
+- [release-reopens-closed-backup](bug-release-reopens-closed-backup.md): The release after a rollback to a backup was more open than that backup
 - [release-reopens-pointed-folder](bug-release-reopens-pointed-folder.md): The release after a rollback to another folder was more open than that folder
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
 - [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount

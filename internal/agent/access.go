@@ -62,7 +62,7 @@ func (s *versions) closeAsLast(v version) error {
 // closeAsElsewhere closes v like any folder that Current leads to and that is no version, such as a backup.
 func (s *versions) closeAsElsewhere(v version) error {
 	elsewhere, err := filepath.EvalSymlinks(filepath.Join(s.dir, Current))
-	if err != nil || !gone(s.path(s.current())) {
+	if err != nil || sameFolder(elsewhere, s.path(s.current())) {
 		return nil
 	}
 	return store.Closing{Models: []string{elsewhere}, Foreign: true}.Apply(s.path(v))

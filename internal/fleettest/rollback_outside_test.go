@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 func TestARollbackToAFolderElsewhereStandsUntilTheNextRelease(t *testing.T) {
@@ -74,10 +72,8 @@ func TestTheNextReleaseIsClosedWhereABackupOfAKeptVersionWas(t *testing.T) {
 		folders, _ := k.kept()
 		backup := filepath.Dir(k.WriteFile(filepath.Join("backup", filepath.Base(folders[0]), "db"), []byte("A")))
 		k.Must(errors.Join(os.Chmod(k.link(), 0o755), os.Remove(k.link()), os.Symlink(backup, k.link()), os.Chmod(backup, 0o700)))
-		var broken error
 		if k.release("B"); k.modeOf(".") != 0o700 {
-			broken = errors.New("the next release is open")
+			k.Error("the next release is open")
 		}
-		knownbug.Expect(k.T, "release-reopens-closed-backup", broken)
 	})
 }
