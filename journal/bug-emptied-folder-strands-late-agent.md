@@ -6,8 +6,8 @@
 
 **Cause.** An empty folder is copied, and one that has only excluded files is not. So the job had changed, but no page's sum had.
 
-**Fix.** A page's sum now shows whether an excluded object comes straight after its folder's key. Web servers and paths had such a rule already.
-
-**Cost.** If such an object comes or goes in a folder that has selected files too, agents list the tree again for nothing.
+**Fix.** Under a selection, a page's sum now shows whether any object follows its folder's key. Web servers and paths had such a rule already.
+The first fix counted only excluded objects. A model tester found that scratch files which came and went then kept a sync from starting
+(excluded-scratch-files-block-sync; `TestAnExcludedKeyChangesAPageOnlyIfItsFolderIsOtherwiseEmpty` in internal/source/objects).
 
 **Test.** `TestAnAgentSeesAnExcludedObjectLeaveItsFolderEmpty` in internal/fleettest.
