@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,11 +8,9 @@ import (
 	"mete/internal/depot"
 	"mete/internal/faketime"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
 func TestASlowReadThatHasRoomOutlastsOneThatHasNone(t *testing.T) {
-	var broken error
 	faketime.Test(t, func(t *testing.T) {
 		j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: 1 << 16}, {Name: "b", Size: 1 << 20}},
 			ChunkSize: 1 << 14, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
@@ -28,8 +25,10 @@ func TestASlowReadThatHasRoomOutlastsOneThatHasNone(t *testing.T) {
 			t.Fatal("only the first file should fit")
 		}
 		if time.Sleep(10 * time.Second); r.ctx.Err() != nil {
-			broken = errors.New("the run has ended while a read that is paid for was on its way")
+			t.Error("the run has ended while a read that is paid for was on its way")
+		}
+		if time.Sleep(slowestLastRead); r.ctx.Err() == nil {
+			t.Error("a stalled read hides the full disk")
 		}
 	})
-	knownbug.Expect(t, "full-disk-rebuys-small-files", broken)
 }

@@ -82,7 +82,7 @@ func (v *Vault) dispatch() {
 // nextRange returns how many of the queue's pieces to ask for now. If that is none, due may say when to look again.
 func (v *Vault) nextRange() (n int, due <-chan time.Time) {
 	requests, pieces := v.shape()
-	if v.piecesOut.out >= requests*pieces || v.load.out >= v.pacer.mostRequests { // short ranges are made up for by more of them
+	if v.stopping || v.piecesOut.out >= requests*pieces || v.load.out >= v.pacer.mostRequests { // short ranges are made up for by more of them
 		return 0, nil
 	}
 	first := v.queue[0].Piece
@@ -163,8 +163,12 @@ func (v *Vault) readRun(run []*pieceRead) {
 	}
 }
 
-// lastReads is how long the reads that have room on disk may go on, once one has none.
-const lastReads = time.Second
+// Once a read has no room on disk, those that have may still start for lastReads. They are paid for, so the run
+// waits for them, but only for slowestLastRead, or a stalled vault would hide the full disk.
+const (
+	lastReads       = time.Second
+	slowestLastRead = 20 * time.Second
+)
 
 // lastBytes is how long the answers that are on their way may go on after the run has ended. The vault may have billed them already.
 const lastBytes = 500 * time.Millisecond
@@ -185,11 +189,24 @@ func (v *Vault) prepare(run []*pieceRead) bool {
 			for _, r := range run {
 				r.request.end()
 			}
-			time.AfterFunc(lastReads, func() { v.host.Stop(err) })
+			time.AfterFunc(lastReads, func() { v.stopAfterReads(err, slowestLastRead) })
 			return false
 		}
 	}
 	return true
+}
+
+// stopAfterReads starts no more reads, and ends the job once those that are out have ended, or its patience has.
+func (v *Vault) stopAfterReads(err error, patience time.Duration) {
+	v.mu.Lock()
+	v.stopping = true
+	reading := v.load.out > 0
+	v.mu.Unlock()
+	if gap := lastReads / 10; reading && patience > 0 {
+		time.AfterFunc(gap, func() { v.stopAfterReads(err, patience-gap) })
+	} else {
+		v.host.Stop(err)
+	}
 }
 
 // readLong asks once, in one range, for as many of a run's first pieces as are wanted and wholly unpaid. It finishes each
