@@ -14,4 +14,9 @@ A name that is no longer on the roster counts as this member's old one, so renam
 **Left.** nameless-disk-doubles-bad-read: a folder names nobody if only an earlier release, a follower or `--faults crash` has used it. Copies of such a folder, or of a former member's, are like members behind one stale cache: each counts against `--liars`.
 To distrust them all would make every member that upgrades, or is renamed, in mid-sync buy its saved reads again.
 
-**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote` is expected to fail.
+Another model tester then found two faults in this fix, too late for a mend to be tried:
+
+- restart-restores-copied-vote. Only the current job drops the reads. If they came from an archived job, as at a member that is new to the roster, a restart imports them again, and the note now names this member. The archived jobs should drop them too.
+- copied-disk-rebuys-unchanged-files. The parts that are dropped include the settled files of a pack that has changed. So a member that is rebuilt from a finished disk, and first runs at a new release, buys those again. dea0d410 did not. We kept the fix, since a wrong copy is worse.
+
+**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote`, `TestARestartGivesACopiedReadNoSecondVote` and `TestACopiedFinishedDiskBuysNoUnchangedFile` are expected to fail.

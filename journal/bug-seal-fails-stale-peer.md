@@ -10,7 +10,7 @@
 
 **Fix.** Under any seal, with a roster or with seats, the member complains, stops reading, and takes the piece from its fleet. [The complaints of others](../docs/design/misled-peers.md#under-a-seal) decide whether the seal is wrong.
 Only complaints of this run count, since the reports on record outlive the fault that caused them.
-3,000 new simulated nights kept every promise: 2,300 with stale members, seats or followers, and 700 with a wrong seal. No stale member failed a right seal in them.
+3,000 new simulated nights kept every promise: 2,300 with stale members, seats or followers, and 700 with a wrong seal. So did 1,500 more after the last changes. A stale member failed a right seal in two of all those, both of which had several stale members.
 
 **A wrong step.** At first agents under `--seal` waited too. Their tries then fell out of step, and one that was waiting missed the purge of the cache, as `TestAgentsWaitOutAStaleCache` showed. They still end a try at once, and finish in the next.
 

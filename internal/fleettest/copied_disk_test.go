@@ -2,8 +2,9 @@ package fleettest
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"mete/internal/knownbug"
@@ -51,14 +52,62 @@ func TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote(t *testing.T) {
 		data := copyDamagedReads(f)
 		f.Must(state.Bytes(state.Reader).Remove(f.Peers[1].Out))
 		startThoseTwoFirst(f, "--seed", "another")
-		var broken error
-		for _, p := range f.Peers {
-			Until(func() bool { return p.Count(`"event":"(done|failed)"`) > 0 || p.Exited() })
-			if copied, _ := os.ReadFile(p.Out); !bytes.Equal(copied, data) {
-				broken = errors.New("a member ends without an exact copy")
-				break
-			}
+		knownbug.Expect(f.T, "nameless-disk-doubles-bad-read", endExact(f, "", data))
+	})
+}
+
+// The second run of a new job takes the other member's reads from the archived one again.
+func TestARestartGivesACopiedReadNoSecondVote(t *testing.T) {
+	Run(t, 5, func(f *Fleet) {
+		var damage Flipper
+		damage.Set(func(_ string, from, _ int) (int, bool) { return from, true })
+		data, first, twin := Chunks(100, "a"), f.Peers[0], f.Peers[1]
+		f.Vault.Put("a", data)
+		f.Vault.Put("b", Chunks(3, "b"))
+		f.Vault.Intercept(damage.Serve)
+		first.Get("--faults", "byzantine")
+		first.Await(`"event":"saved"`)
+		first.Stop()
+		f.Vault.Intercept(nil)
+		f.Must(os.CopyFS(state.Dir(twin.Out), os.DirFS(state.Dir(first.Out))))
+		twin.Get("--faults", "byzantine", "--seed", "another", "--max-reads", "1")
+		twin.Await(`"event":"start"`)
+		twin.Stop()
+		startThoseTwoFirst(f, "--seed", "another")
+		knownbug.Expect(f.T, "restart-restores-copied-vote", endExact(f, "a", data))
+	})
+}
+
+// endExact says whether some member ends without these bytes in a file.
+func endExact(f *Fleet, name string, data []byte) error {
+	for _, p := range f.Peers {
+		Until(func() bool { return p.Count(`"event":"(done|failed)"`) > 0 || p.Exited() })
+		if copied, _ := os.ReadFile(filepath.Join(p.Out, name)); !bytes.Equal(copied, data) {
+			return fmt.Errorf("%s ends without an exact copy, and has said done %d times", p.Name, p.Count(DoneEvent))
 		}
-		knownbug.Expect(f.T, "nameless-disk-doubles-bad-read", broken)
+	}
+	return nil
+}
+
+// The note stands for a copy of the other member's whole disk.
+func TestACopiedFinishedDiskBuysNoUnchangedFile(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		for n := range 600 {
+			f.Vault.Put(fmt.Sprint("f", n), Chunks(1, fmt.Sprint(n))[:100])
+		}
+		f.Peers.Get(amongLiars...)
+		f.Peers.AwaitExit(0)
+		f.Must(state.Bytes(state.Reader).Write(f.Peers[1].Out, []byte(f.Peers[0].Name)))
+		for n := 0; n < 600; n += 20 {
+			f.Vault.Put(fmt.Sprint("f", n), Chunks(1, fmt.Sprint("new", n))[:100])
+		}
+		f.Vault.TakeBill()
+		f.Peers.Get(amongLiars...)
+		f.Peers.AwaitDone()
+		var broken error
+		if files := len(f.Vault.TakeBill().ByFile); files > 30 {
+			broken = fmt.Errorf("30 files have changed, and %d are read", files)
+		}
+		knownbug.Expect(f.T, "copied-disk-rebuys-unchanged-files", broken)
 	})
 }
