@@ -13,7 +13,9 @@ A model tester found that such a follower then failed every wait for an hour aft
 **Cost.** Four more handshakes for each follower. One that cannot be called is never seen to be done, so a wait needs `--tolerate` while it runs, and for an hour if it is killed. It takes up to a second longer to exit.
 
 **Still open** for one that is killed (killed-nat-follower-fails-wait), which this fix brought. Members cannot tell it from one that is paused.
-`TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` is expected to fail.
+A model tester found the same after an orderly exit, if a member is restarting just then (missed-goodbye-fails-wait). dea0d410 has neither.
+A mark that lapsed minutes after the last introduction would shorten both, but pass a follower that is paused for longer. That was not built.
+`TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` loses the goodbye in a partition, stands for both, and is expected to fail.
 
 **Limits.** The mark comes about a second after the follower starts. A firewall that refuses only the operator's machine looks as before; that was not tried.
 

@@ -124,6 +124,7 @@ func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
 		if <-wait.exited; wait.status != 0 {
 			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
 		}
-		knownbug.Expect(f, "killed-nat-follower-fails-wait", broken)
+		knownbug.Expect(f, "missed-goodbye-fails-wait", broken)
+		knownbug.Expect(f, "killed-nat-follower-fails-wait", broken) // which looks the same to the member
 	})
 }
