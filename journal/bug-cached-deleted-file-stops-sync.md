@@ -1,4 +1,4 @@
-# A cache that still had a removed file stopped the sync
+# A cache that still had a removed file stopped the sync (open in part)
 
 **Found by** a model tester, on the sources. Release dea0d410 does not have it.
 
@@ -13,4 +13,4 @@
 **Left.** The refusal lasts until the cache lets go if that cannot be bypassed, or under `--files-from-checksums`, which lists nothing.
 Such a file looks just like a hidden one. The error names the way on.
 
-**Test.** `TestAFileThatOnlyACacheStillServesIsGone` in internal/fleettest.
+**Test.** `TestAFileThatOnlyACacheStillServesIsGone` in internal/fleettest. `TestAFileMayLeaveItsManifestWhileACacheServesIt` is expected to fail.

@@ -1,4 +1,4 @@
-# Under `--ignore-etags`, a cut list of checksums removed hidden files
+# Under `--ignore-etags`, a cut list of checksums removed hidden files (open in part)
 
 **Found by** a model tester, on the sources. Release dea0d410 has it too.
 
@@ -13,3 +13,4 @@ The first fix lacked that exception, and a model tester found plain deletions re
 are denied or redirected. The `Server` header cannot tell the two apart, as nginx may be the balancer in front of Apache.
 
 **Test.** `TestACutListDropsNoHiddenFileWhenETagsAreIgnored` in internal/fleettest.
+The cost is listed as ignored-etags-refuse-deletion, and `TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames` is expected to fail.

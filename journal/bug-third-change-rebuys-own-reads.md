@@ -26,3 +26,4 @@ About one drawn sequence in a hundred still fails, of the first 1,300; CI runs 3
 though an older one records it as an own read. In others, such as 514 and 1231, a hash is tried on an unfinished sealed job's bytes of a file that has since changed, and the file fails it. Seed 1138 was not traced.
 
 **Test.** `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` is expected to fail.
+So is `TestOwnReadsOutlastAWrongGuessFromASealedJob`, which plays seed 514 (sealed-guess-costs-own-reads). Seeds 547 and 1138 have no marked test, since they failed only one and four runs of five.

@@ -15,14 +15,14 @@ The test of an open row is expected to fail.
 | imported-forgery-stays | [Mended in part](bug-imported-forgery-stays.md). Open: `TestAForgeryThatWasImportedTwiceIsNotBelieved` |
 | MD5 settles against liars | Left, and stated under assumption A1 |
 | checksum-through-link-is-ignored | Mended: `TestAChecksumCountsThroughALinkThatIsNotSelected` |
-| An unsampled file's `Repr-Digest` is not seen | Mended: `TestADigestThatOnlyAReadShowsIsChecked` |
+| An unsampled file's `Repr-Digest` is not seen | [Mended in part](bug-unsampled-digest-goes-unchecked.md). Open for a file of several pieces: `TestADigestThatOnlyAReadShowsIsChecked` |
 | One peer with `--skip-weak-checksums` goes unchecked | Left, as that is what the flag asks for. Peers without it still check their copies |
 | status-wait-passes-paused-node | Mended: `TestWaitSucceedsOnlyOnceEveryAgentShowsTheLatestRelease` |
 | `--wait` passes beside a lingering `get`, or with no `current` | Mended: `TestStatusWaitsForGetsThatLinger`, `TestWaitSeesAtOnceThatCurrentLeadsElsewhere` |
 | killed-peer-understates-its-reads | Mended: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | A late seal under `get` | Mended: `TestALateSealFailsACopyThatLacksItsModesOrLinks` |
 | An absent marker is missed | Mended: `TestAMarkerThatTheSealNamesMustBeThere` |
-| A repeated answer | [Mended](bug-repeated-answer-suits-same-request.md), unless the copy comes after other answers: `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` |
+| A repeated answer | [Mended](bug-repeated-answer-suits-same-request.md): `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` |
 | fallback-page-replaces-file, for a new peer | Open: `TestAMaintenancePageOfAnyKindReplacesNoFile` |
 | liars-move-in-mid-night, for a peer that resumes late | Mended: `TestAPeerThatResumesLateHearsItsFleetBeforeItTakesASmallQuorum` |
 
@@ -31,7 +31,7 @@ The test of an open row is expected to fail.
 | Shortfall | Outcome |
 |---|---|
 | full-disk-repair-destroys-edit | Mended: `TestNoStepDestroysWhatAUserHasMade` |
-| stricter-faults-rebuy-own-reads | Mended: `TestOwnReadsOutlastAStrongerDeclaration` |
+| stricter-faults-rebuy-own-reads | Mended: `TestOwnReadsOutlastAStrongerDeclaration`. [Open](bug-third-change-rebuys-own-reads.md) after some jobs in between: `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` |
 | power-cuts-pass-read-ceiling | Mended, but for the last window: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | idle-agent-passes-max-reads | Mended: `TestAnIdleAgentPaysNothingWhereHeadIsRefused` |
 | stacked-mount-is-refilled | Mended: `TestAnAgentWaitsForADiskThatLayOnAnotherMount` |
@@ -45,7 +45,7 @@ The test of an open row is expected to fail.
 
 | Shortfall | Outcome |
 |---|---|
-| wiped-after-done-strands, old-farewells-strand-peer | [Open](leads-of-dea0d410/fleet.md) |
+| wiped-after-done-strands, old-farewells-strand-peer | [Open](leads-of-dea0d410/fleet.md). A least stay was [simulated, and not adopted](beyond-one-job.md#a-disk-that-is-wiped-just-after-done) |
 | rollback-leaver-holds-fleet, full-disk-loses-farewells | [Open](bug-rollback-leaver-holds-fleet.md) |
 | A partner that never answers | Left. A clock would strand a paused peer, and Slurm or systemd would kill a process that stayed behind |
 | An honest peer that is convicted fails | Mended: `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` |
@@ -75,7 +75,7 @@ The test of an open row is expected to fail.
 
 | Promise | Outcome |
 |---|---|
-| P14, P15 and A5 | Restored [as far as any program could keep them](what-the-bill-can-promise.md): `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` |
+| P14, P15 and A5 | Their words are restored [as far as any program could keep them](what-the-bill-can-promise.md). But about one in a hundred sequences of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` [still fails](bug-third-change-rebuys-own-reads.md), beyond the 32 that CI runs |
 | P22 | Restored: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | A peer may finish with stale bytes | Undone where a fleet with liars can outvote it: `TestNoSingleReadOutweighsTheFleet` |
 | A wiped peer may be left behind | See wiped-after-done-strands, above |

@@ -3,7 +3,7 @@
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
 of those that it doubted. It read as far as 2809a008, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
-The last section is by another reader, and takes precedence over the rows above it.
+The last two sections are by other readers, and take precedence over the rows above them.
 
 ## Weakened, and left so
 
@@ -142,5 +142,21 @@ These lost their marks, and demand at least what they did: `TestAPageOfASealOutl
 `TestAFollowerOutwaitsARestartOfAllButAStaleMember`, `TestANodeWithNoRosterFinishesAfterARepeatedUpload`,
 `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain`, and the denial in `TestOneOddAnswerEndsNoGet`.
 
-The reader made three changes itself, so those have had no second reader. Two planted bugs follow moved code, and were run and caught. A test's mount moved
+The reader made three changes itself, so the next section judges those. Two planted bugs follow moved code, and were run and caught. A test's mount moved
 into a helper. And `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` (new) got a mark when [its fix was undone](bug-refetch-in-hook-loses-index.md).
+
+## Those three, and from 1a8a3d0e to 05b7a836
+
+A model that wrote none of these read them. One demands less than it did, and none had its limits, timing, workload or seed eased.
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| The planted bugs "an import that takes every read for confirmed" and "a file with another time is linked" | One names another file, and the other matches new text. | As strict. They plant the same faults, and both were run and caught. |
+| `TestGetAndVerifyAgreeOnADiskThatKeepsNoModes` | Its mount moved into a helper. | As strict, with the same flags and assertions. It ran, and was not skipped. |
+| `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` (new) | It is now expected to fail. | Weaker, and rightly so, since the fix was undone and the bug is listed. It checks the same file at the same moment. |
+| `TestTheNextReleaseIsClosedWhereABackupOfAKeptVersionWas` (new) | It has lost its mark. | Right. It demands the same mode. |
+| `TestASlowReadThatHasRoomOutlastsOneThatHasNone` (new) | It has lost its mark, and also demands that a stalled read ends the run. | Stricter. It shows that the run goes on for the slow read, but not that this read is then saved. |
+| `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote` (new) | Its check moved into a helper. | The same check. |
+| `TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` (new) | It marks a second bug. | Right. It cuts the follower off as it stops, which stands for both. It plays neither a kill nor a member's restart. |
+
+This reader then moved the setup of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` into two helpers, so that a marked test could share it. Its seeds and assertions are the same. That move has had no second reader.

@@ -20,6 +20,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
@@ -319,22 +320,47 @@ func (s *sequence) run(first, last bool) {
 	}
 }
 
+func newSequence(f *Fleet, seed int) *sequence {
+	s := &sequence{Fleet: f, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), members: slices.Clone(f.Peers), files: map[string]string{},
+		sizes: map[string]int{}, disks: map[string]map[chunkID]*holding{}, again: map[string][]chunkID{}}
+	f.Vault.Config.Rate, f.Vault.Config.OnRead = 8, s.served
+	return s
+}
+
+func (s *sequence) play() {
+	for n, chunks := range []int{200, 1, 1, 130, 45} {
+		s.put(string(rune('a'+n)), chunks)
+	}
+	const runs = 4
+	for run := range runs {
+		s.run(run == 0, run == runs-1)
+	}
+}
+
 func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	t.Parallel()
 	for seed := range *sequences {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			Run(t, 2+seed%2, func(f *Fleet) {
-				s := &sequence{Fleet: f, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), members: slices.Clone(f.Peers), files: map[string]string{},
-					sizes: map[string]int{}, disks: map[string]map[chunkID]*holding{}, again: map[string][]chunkID{}}
-				f.Vault.Config.Rate, f.Vault.Config.OnRead = 8, s.served
-				for n, chunks := range []int{200, 1, 1, 130, 45} {
-					s.put(string(rune('a'+n)), chunks)
-				}
-				const runs = 4
-				for run := range runs {
-					s.run(run == 0, run == runs-1)
-				}
-			})
+			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
 	}
+}
+
+// In this sequence a file changes after an unfinished sealed job. A later job tries those bytes beside its own reads, and the file fails its hash.
+func TestOwnReadsOutlastAWrongGuessFromASealedJob(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		var broken error
+		s := newSequence(f, 514)
+		f.Vault.Config.OnRead = func(peer, file string, nth int64) {
+			s.served(peer, file, nth)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if len(s.again) > 0 {
+				broken = fmt.Errorf("bought again: %v", s.again)
+				clear(s.again)
+			}
+		}
+		s.play()
+		knownbug.Expect(f.T, "sealed-guess-costs-own-reads", broken)
+	})
 }
