@@ -19,4 +19,7 @@ Another model tester then found two faults in this fix, too late for a mend to b
 - restart-restores-copied-vote. Only the current job drops the reads. If they came from an archived job, as at a member that is new to the roster, a restart imports them again, and the note now names this member. The archived jobs should drop them too.
 - copied-disk-rebuys-unchanged-files. The parts that are dropped include the settled files of a pack that has changed. So a member that is rebuilt from a finished disk, and first runs at a new release, buys those again. dea0d410 did not. We kept the fix, since a wrong copy is worse.
 
-**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote`, `TestARestartGivesACopiedReadNoSecondVote` and `TestACopiedFinishedDiskBuysNoUnchangedFile` are expected to fail.
+A third showed that the nameless folder may be a finished one (finished-copy-doubles-bad-read). The own reads of a job under the crash rule become votes in a stricter job.
+That gave a wrong copy in 4 fleets of 20, and in none of 21 with no copied disk. dea0d410 gave none in 11, which does not settle whether it has the bug. The reader could be noted under every rule; that was not tried.
+
+**Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote`, `TestAFinishedCopyFromTheCrashRuleGivesNoReadASecondVote`, `TestARestartGivesACopiedReadNoSecondVote` and `TestACopiedFinishedDiskBuysNoUnchangedFile` are expected to fail.

@@ -10,4 +10,8 @@
 The first fix counted only excluded objects. A model tester found that scratch files which came and went then kept a sync from starting
 (excluded-scratch-files-block-sync; `TestAnExcludedKeyChangesAPageOnlyIfItsFolderIsOtherwiseEmpty` in internal/source/objects).
 
+**Still open,** and brought by this fix: scratch-folders-block-sync. If some selected folder turns empty or non-empty during every listing, each listing is of another job.
+A model tester saw 16 listings in 30 s and no copy, on mocks of all three stores. It has the same root as [excluded-file-splits-gets](bug-excluded-file-splits-gets.md), and no mend was tried.
+`TestExcludedObjectsMayComeAndGoInAnOtherwiseEmptyFolder` is expected to fail.
+
 **Test.** `TestAnAgentSeesAnExcludedObjectLeaveItsFolderEmpty` in internal/fleettest.

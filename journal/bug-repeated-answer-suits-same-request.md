@@ -15,4 +15,7 @@ Once it has cost one kept connection it goes apart from them, so that reads do n
 A 600 MiB file from nginx under TLS took 82 and 93 connections for 700 requests, where it had taken 58 and 68. It took 1.2 and 1.4 s, against 1.0 and 1.1,
 on a busy machine and with other changes in the build.
 
+A model tester found that distance makes it much worse (fresh-connections-halve-speed). With round trips of 80 ms, 300 MiB from nginx under TLS and `--trust-mtime` took 13.5 and 13.0 s,
+against 6.4 and 6.5 s at e3f61e5e. With only this change undone it took 6.4 s, against 5.9. With `--checksums` it took 3.4 s, against 3.0. The output was on tmpfs. We kept the fix.
+
 **Tests.** `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain` and `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` in internal/source/rest.

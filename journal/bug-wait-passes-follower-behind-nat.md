@@ -17,6 +17,11 @@ A model tester found the same after an orderly exit, if a member is restarting j
 A mark that lapsed minutes after the last introduction would shorten both, but pass a follower that is paused for longer. That was not built.
 `TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` loses the goodbye in a partition, stands for both, and is expected to fail.
 
+A model tester found that the goodbye can also be missed. It is sent only once, so a member that is down or paused keeps the mark (missed-goodbye-fails-wait, which that test marks too).
+And a `get` names only its job. Once agents with several datasets have left that job, the goodbye reaches their first dataset (goodbye-misses-other-dataset).
+`TestWaitForgetsAFollowerBehindNATThatLeavesAnOldJobOfTheSecondDataset` is expected to fail. A rekey just before the exit did the same on real processes, but not in the one fleet test that we tried.
+No mend was tried. The mark could lapse a few minutes after the last introduction.
+
 **Limits.** The mark comes about a second after the follower starts. A firewall that refuses only the operator's machine looks as before; that was not tried.
 
 **Test.** `TestWaitPassesNoFollowerWhosePortHasAlwaysRefused` and `TestWaitForgetsAFollowerBehindNATOnceThatHasExited` in internal/fleettest, which failed before.

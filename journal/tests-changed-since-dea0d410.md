@@ -159,4 +159,5 @@ A model that wrote none of these read them. One demands less than it did, and no
 | `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote` (new) | Its check moved into a helper. | The same check. |
 | `TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` (new) | It marks a second bug. | Right. It cuts the follower off as it stops, which stands for both. It plays neither a kill nor a member's restart. |
 
-This reader then moved the setup of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` into two helpers, so that a marked test could share it. Its seeds and assertions are the same. That move has had no second reader.
+This reader then moved the setup of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` and of `TestNoOutputIsBegunBeneathAMountPointWhoseDiskHasGone` into helpers, so that marked tests could share them.
+Their seeds and assertions are the same. Those moves have had no second reader.

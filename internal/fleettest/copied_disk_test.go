@@ -111,3 +111,27 @@ func TestACopiedFinishedDiskBuysNoUnchangedFile(t *testing.T) {
 		knownbug.Expect(f.T, "copied-disk-rebuys-unchanged-files", broken)
 	})
 }
+
+// A job under the crash rule notes no reader, and its own reads become votes in a stricter job.
+func TestAFinishedCopyFromTheCrashRuleGivesNoReadASecondVote(t *testing.T) {
+	Run(t, 5, func(f *Fleet) {
+		var damage Flipper
+		damage.Set(func(_ string, from, _ int) (int, bool) { return from, true })
+		data, first, twin := Chunks(100, "a"), f.Peers[0], f.Peers[1]
+		f.Vault.Put("", data)
+		f.Vault.Intercept(damage.Serve)
+		f.Peers.Get("--faults", "crash")
+		f.Peers.AwaitExit(0)
+		f.Vault.Intercept(nil)
+		copied, err := os.ReadFile(first.Out)
+		f.Must(err)
+		for _, p := range f.Peers[1:] { // so that only one member has read anything
+			f.Must(os.Remove(p.Out))
+			f.Must(os.RemoveAll(state.Dir(p.Out)))
+		}
+		f.Must(os.WriteFile(twin.Out, copied, 0o644))
+		f.Must(os.CopyFS(state.Dir(twin.Out), os.DirFS(state.Dir(first.Out))))
+		startThoseTwoFirst(f)
+		knownbug.Expect(f.T, "finished-copy-doubles-bad-read", endExact(f, "", data))
+	})
+}

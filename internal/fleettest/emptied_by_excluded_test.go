@@ -2,9 +2,13 @@ package fleettest
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/knownbug"
 )
@@ -24,5 +28,27 @@ func TestAGetJoinsItsFleetThoughAnExcludedFileHasLeftItsFolderEmpty(t *testing.T
 			broken = errors.New("the late peer has a job of its own")
 		}
 		knownbug.Expect(f.T, "excluded-file-splits-gets", broken)
+	})
+}
+
+func TestExcludedObjectsMayComeAndGoInAnOtherwiseEmptyFolder(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, data, listings := newSite(f, asS3), Chunks(1, "a"), new(atomic.Int64)
+		s.put("a", data)
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if !r.URL.Query().Has("list-type") {
+				return false
+			}
+			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>a</Key><Size>%d</Size><ETag>%s</ETag></Contents><Contents><Key>work/</Key><Size>0</Size><ETag>%[2]s</ETag></Contents>",
+				len(data), s.etag(data, time.Time{}))
+			if listings.Add(1)%2 == 0 {
+				fmt.Fprint(w, "<Contents><Key>work/x.tmp</Key><Size>1</Size></Contents>")
+			}
+			fmt.Fprint(w, "</ListBucketResult>")
+			return true
+		})
+		run := s.start(f.Peers[0], "get", "--exclude", "*.tmp", "--timeout", "1m")
+		knownbug.Expect(f.T, "scratch-folders-block-sync", refusalOf(run, "changed while it was being listed"))
+		s.start(f.Peers[0], "get", "--exclude", "work/**").AwaitExit(0)
 	})
 }

@@ -128,3 +128,22 @@ func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
 		knownbug.Expect(f, "killed-nat-follower-fails-wait", broken) // which looks the same to the member
 	})
 }
+
+func TestWaitForgetsAFollowerBehindNATThatLeavesAnOldJobOfTheSecondDataset(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		follower, config := f.Followers(1)[0], twoDatasets(f)
+		f.Net.Refuse(follower.Name)
+		agent := f.start(f.Peers[0].Name, []string{"agent", "--config", config, "--json", "--every", "2s", "--faults", "crash", "--chunk-size", fmt.Sprint(ChunkSize)})
+		follower.Start("get", f.Vault.URL("y")+"y/", "--dataset", "y", "--linger", "1h").Await(DoneEvent)
+		time.Sleep(20 * time.Second) // in which it introduces itself several times
+		f.Vault.Put("y/a", Chunks(4, "tuesday"))
+		agent.AwaitCount(switchedEvent, 3)
+		follower.Stop()
+		wait := f.start("operator", []string{"status", "--wait", "30s", "--config", config})
+		var broken error
+		if <-wait.exited; wait.status != 0 {
+			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
+		}
+		knownbug.Expect(f, "goodbye-misses-other-dataset", broken)
+	})
+}

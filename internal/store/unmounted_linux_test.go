@@ -11,9 +11,8 @@ import (
 	"mete/internal/state"
 )
 
-// The mount point stays, so only the mount itself tells this from a folder that was deleted.
-func TestNoOutputIsBegunBeneathAMountPointWhoseDiskHasGone(t *testing.T) {
-	t.Parallel()
+// mayMount reports whether the test has a mount namespace of its own. If not, it runs the test again in one.
+func mayMount(t *testing.T) bool {
 	const child = "STORE_TEST_IN_NAMESPACE"
 	if os.Getenv(child) == "" {
 		if said, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).CombinedOutput(); err != nil {
@@ -24,6 +23,15 @@ func TestNoOutputIsBegunBeneathAMountPointWhoseDiskHasGone(t *testing.T) {
 		if said, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("%v: %s", err, said)
 		}
+		return false
+	}
+	return true
+}
+
+// The mount point stays, so only the mount itself tells this from a folder that was deleted.
+func TestNoOutputIsBegunBeneathAMountPointWhoseDiskHasGone(t *testing.T) {
+	t.Parallel()
+	if !mayMount(t) {
 		return
 	}
 	top := t.TempDir()
