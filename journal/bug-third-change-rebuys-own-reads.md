@@ -23,7 +23,8 @@
 a run under the direct rule reads them again. To pair such files by name instead would mend only some of it, and would link each changed file to the published copy, so it was not built.
 
 About one drawn sequence in a hundred still fails, of the first 1,300; CI runs 32. They were traced only by reading the code. In most, such as 547, a piece is taken from the newest base that has it,
-though an older one records it as an own read. In others, such as 514 and 1231, a hash is tried on an unfinished sealed job's bytes of a file that has since changed, and the file fails it. Seed 1138 was not traced.
+though an older one records it as an own read. In others, such as 1231, a hash is tried on an unfinished sealed job's bytes of a file that has since changed, and the file fails it. Seed 1138 was not traced.
 
 **Test.** `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` is expected to fail.
-So is `TestOwnReadsOutlastAWrongGuessFromASealedJob`, which plays seed 514 (sealed-guess-costs-own-reads). Seeds 547 and 1138 have no marked test, since they failed only one and four runs of five.
+So is `TestOwnReadsOutlastAWrongGuessFromASealedJob`, which plays seed 1231 (sealed-guess-costs-own-reads). Seed 514 has passed since
+[the direct rule takes no such guess](bug-unjudged-guess-keeps-old-bytes.md). Seeds 547 and 1138 have no marked test, since they failed only one and four runs of five.

@@ -436,7 +436,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
 - [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
 - [broken-call-delays-exit](bug-broken-call-delays-exit.md): A call that broke just before `done` kept the last peer for ten minutes
-- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync
+- [broken-links-fill-memory](bug-broken-links-fill-memory.md): An endless listing of broken links took a peer over 256 MiB
+- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync (open, at least in part)
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
 - [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
 - [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
@@ -470,6 +471,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [diskless-follower-passes-wait](bug-diskless-follower-passes-wait.md): `status --wait` passed a follower that waited for its disk
 - [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
 - [dotted-url-gives-empty-copy](bug-dotted-url-gives-empty-copy.md): A URL with a dot segment gave an empty copy
+- [doubled-slash-drops-checksum](bug-doubled-slash-drops-checksum.md): A checksum for `dir//b` was ignored under a selection
 - [dropped-seal-rebuys-copy](bug-dropped-seal-rebuys-copy.md): A hash in place of a seal bought the copy again
 - [earlier-stranger-hides-late-seal](bug-earlier-stranger-hides-late-seal.md): A node that had once met another job missed a late seal
 - [early-nodes-excuse-absent-member](bug-early-nodes-excuse-absent-member.md): After a late seal, a member that had never started was excused
@@ -477,14 +479,16 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [early-seal-fails-stage](bug-early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
 - [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
 - [emptied-folder-fails-stage](bug-emptied-folder-fails-stage.md): Half an upload failed `stage` in four more ways
-- [emptied-folder-strands-late-agent](bug-emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty
+- [emptied-folder-strands-late-agent](bug-emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty (open, at least in part)
 - [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
 - [ended-rollback-reopens-copy](bug-ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
 - [ending-stage-cuts-shared-ssh](bug-ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
+- [excluded-file-splits-gets](bug-excluded-file-splits-gets.md): An excluded file that leaves its folder empty splits a fleet of `get`s (open, at least in part)
 - [excluded-growing-file-blocks-sync](bug-excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
 - [excluded-latin1-name-stops-sync](bug-excluded-latin1-name-stops-sync.md): An excluded name that was not UTF-8 stopped a sync
 - [excluded-objects-block-sync](bug-excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
+- [excluded-private-file-hangs-vault](bug-excluded-private-file-hangs-vault.md): One excluded file that `mete vault --digest` could not read kept every sync from starting
 - [excused-member-waits-forever](bug-excused-member-waits-forever.md): A late member left a paused one that was staying for it
 - [failed-dataset-shown-as-left](bug-failed-dataset-shown-as-left.md): A dataset that could not start was shown as left
 - [failed-peer-misses-mended-seal](bug-failed-peer-misses-mended-seal.md): A failed `get` exits if its seal is mended while it reads the table
@@ -496,6 +500,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [flip-strands-hashless-fleet](bug-flip-strands-hashless-fleet.md): With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open) (open, at least in part)
 - [flipped-spot-check-admits-forgery](bug-flipped-spot-check-admits-forgery.md): A flipped spot check let one liar forge a file
 - [folder-order-hides-new-files](bug-folder-order-hides-new-files.md): On a store that lists folder by folder, new files were left out
+- [folders-only-pass-for-complete](bug-folders-only-pass-for-complete.md): A listing with only folders turned off the guard against dropped files
 - [follower-keeps-old-roster](bug-follower-keeps-old-roster.md): A follower never moved to a roster that had no old key
 - [follower-name-steers-terminal](bug-follower-name-steers-terminal.md): A follower's name could steer the operator's terminal
 - [followers-miss-same-stamp-seal](bug-followers-miss-same-stamp-seal.md): Followers were not moved by a new seal with the old one's mtime and size
@@ -505,10 +510,11 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [frozen-done-host-goes-unnamed](bug-frozen-done-host-goes-unnamed.md): A host that froze after `done` was never named
 - [frozen-host-strands-returning-host](bug-frozen-host-strands-returning-host.md): A frozen host kept late hosts from their copies
 - [full-disk-drops-seal-count](bug-full-disk-drops-seal-count.md): A read of a seal on a full disk went uncounted
-- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end (open in part)
+- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
 - [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
 - [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
 - [full-pipe-delays-stage-stop](bug-full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
+- [full-tmpfs-passes-read-ceiling](bug-full-tmpfs-passes-read-ceiling.md): On a tmpfs that is too small, a peer buys pieces that it cannot save (open)
 - [future-mtime-hangs-on-apache](bug-future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
 - [gateway-clock-hides-overwrite](bug-gateway-clock-hides-overwrite.md): A gateway whose clock was ahead let an overwrite blend
 - [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
@@ -526,12 +532,13 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
 - [html-index-ignores-stale-file](bug-html-index-ignores-stale-file.md): A cached old file was copied beside the new release, though the index showed its age
 - [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
+- [idle-agent-misses-closed-folder](bug-idle-agent-misses-closed-folder.md): An idle agent did not notice that its source had closed a folder
 - [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
 - [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen (open) (open, at least in part)
 - [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
 - [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
-- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files
+- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files (open, at least in part)
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
 - [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
@@ -557,12 +564,12 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
 - [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
 - [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md): Leaving out a seal had an unchanged bucket read again
-- [lender-exits-0-on-damage](bug-lender-exits-0-on-damage.md): A `get` that had moved to a later job found its output damaged, and exited with 0
-- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
+- [lender-exits-0-on-damage](bug-lender-exits-0-on-damage.md): A `get` that had moved to a later job found its output damaged, and exited with 0 (open, at least in part)
+- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds (open, at least in part)
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
-- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder
+- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder (open, at least in part)
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
 - [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
 - [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
@@ -570,6 +577,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [long-join-list-misses-nodes](bug-long-join-list-misses-nodes.md): A node tried only 64 addresses of --join
 - [long-write-is-copied-half](bug-long-write-is-copied-half.md): A file that was copied during one long write stayed half written
 - [lookalike-folder-is-emptied](bug-lookalike-folder-is-emptied.md): `--delete-foreign` deleted from a user's folder that held the dataset's files
+- [lost-records-block-folder](bug-lost-records-block-folder.md): An agent refused for ever a state folder that had lost its records
 - [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
 - [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
 - [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
@@ -592,6 +600,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [moved-member-holds-fleet](bug-moved-member-holds-fleet.md): A running get ignored a member's new address
 - [named-dataset-ignores-its-table](bug-named-dataset-ignores-its-table.md): With a URL, `--dataset NAME` ignored that dataset's table
 - [new-members-draw-new-picks](bug-new-members-draw-new-picks.md): Each new `--members` let a node that was cut off read more
+- [new-outward-link-stops-sync](bug-new-outward-link-stops-sync.md): A file that became a link out of `mete vault` stopped the sync
 - [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
 - [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync bought pages of the seal's table again
@@ -665,14 +674,14 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
 - [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closed for one sync stayed closed in the copy
 - [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
-- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer (open, at least in part)
+- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
 - [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
 - [replaced-file-locks-new-folder](bug-replaced-file-locks-new-folder.md): A folder in the place of a shared file was read-only for good
 - [replaced-folder-fails-stage](bug-replaced-folder-fails-stage.md): A folder that was replaced in mid-run failed `stage`
 - [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
 - [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
 - [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off
-- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions
+- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions (open, at least in part)
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
@@ -683,7 +692,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
-- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish
+- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish (open, at least in part)
 - [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
 - [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
@@ -731,9 +740,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (open, at least in part)
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
+- [sound-releases-are-refused](bug-sound-releases-are-refused.md): Seven sound releases are refused (open)
 - [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
 - [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
-- [spot-checks-strand-capped-peer](bug-spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling
+- [spot-checks-strand-capped-peer](bug-spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling (open, at least in part)
 - [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
 - [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
 - [stage-bills-wrong-aws-profile](bug-stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
@@ -772,6 +782,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
 - [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (open, at least in part)
 - [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
+- [unjudged-guess-keeps-old-bytes](bug-unjudged-guess-keeps-old-bytes.md): The direct rule published the last release's bytes, which it had taken on a guess
 - [unlisted-folder-stays-closed](bug-unlisted-folder-stays-closed.md): With `--files-from-checksums`, a folder that the source had closed never opened again
 - [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
 - [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
@@ -788,7 +799,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
 - [vanished-data-is-staged-empty](bug-vanished-data-is-staged-empty.md): `stage` succeeded with empty copies when the files vanished in mid-run
 - [vault-misses-same-second-write](bug-vault-misses-same-second-write.md): A vault gave two writes in one second one ETag
-- [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags
+- [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags (open, at least in part)
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
 - [vault-outage-strands-holder](bug-vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
 - [vault-remembers-old-device](bug-vault-remembers-old-device.md): A vault trusted an image on a device that it had known as ext4

@@ -346,11 +346,15 @@ func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	}
 }
 
+func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
+	Run(t, 2, func(f *Fleet) { newSequence(f, 514).play() })
+}
+
 // In this sequence a file changes after an unfinished sealed job. A later job tries those bytes beside its own reads, and the file fails its hash.
 func TestOwnReadsOutlastAWrongGuessFromASealedJob(t *testing.T) {
-	Run(t, 2, func(f *Fleet) {
+	Run(t, 3, func(f *Fleet) {
 		var broken error
-		s := newSequence(f, 514)
+		s := newSequence(f, 1231)
 		f.Vault.Config.OnRead = func(peer, file string, nth int64) {
 			s.served(peer, file, nth)
 			s.mu.Lock()
