@@ -28,3 +28,33 @@ is about what it was. The rule stays, since without it a few flipped bits let on
 Counting only convictions that a full quorum has upheld wins most of it back. We [built that, and undid it](proven-convicts.md), as we could not show it to be as safe.
 
 [A slow disk](cost-of-durable-counts.md) was timed apart.
+
+## After the later fixes
+
+dea0d410 and 7f3ed645 ran in turn in the same way, on another machine of the same kind. The host withheld at most 1% of the processors in the harness's runs.
+
+| Case | Figure | dea0d410 | 7f3ed645 |
+|---|---|---|---|
+| `thousand` | Floors | **1.38,** 1.17, 1.18 | 1.21, 1.20, 1.20 |
+| | Shares | 0.73, 0.71, 0.71 | 0.71, 0.73, 0.71 |
+| | Core-seconds per GB | 72.7, 54.4, 54.4 | 59.3, 60.4, 59.2 |
+| | Processors busy | 88, 81, 81% | 84, 86, 85% |
+| | Worst peer's MiB | 34 each time | 34 each time |
+| `three-hundred-liars` | | Not run again | Not run again |
+| `line-rate` | Floors | 2.28, 2.32, 2.33 | 2.48, 2.30, 2.37 |
+| | Shares | 0.70 each time | 0.70 each time |
+| | Core-seconds per GB | 3.13, 3.15, 3.10 | 3.34, 3.24, 3.31 |
+| | Processors busy | 65, 64, 63% | 64, 65, 65% |
+| | Worst peer's MiB | 177, 187, 188 | 201, 193, 196 |
+| 100,000 files to three peers | Seconds | 4.4, 4.6, 4.3 | 4.5, 4.7, 4.9 |
+| | Processor seconds | 67.0, 69.9, 67.5 | 68.5, 73.9, 76.9 |
+| | Worst peer's MiB | 180, 182, 183 | 183, 181, 185 |
+| … 1% of them changed | Seconds | 4.2, 4.3, 4.2 | 4.9, 5.0, 5.2 |
+| | Processor seconds | 57.6, 61.0, 60.0 | 73.8, 75.5, 78.0 |
+| | Worst peer's MiB | 181, 188, 181 | 186, 187, 186 |
+
+The run in bold missed the scenario's limit on time. `line-rate` ran without the bare relay, so its limits on time and processor use were not judged.
+
+**A tree with 1% of its files changed takes 19% longer than with dea0d410, and 26% more processor time,** by the medians. bd063c0d was as slow, and these runs do not show the cause.
+The first copy of that tree takes 7% longer, and the two scenarios 2% longer, but there the ranges overlap. Those three cases use 6 to 9% more processor time.
+No median time of 7f3ed645 lies outside bd063c0d's range.
