@@ -4,23 +4,33 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"mete/internal/vault"
 )
 
 // The first chunk of the table shows that the seal is for other bytes. The second is asked of a seal that is then replaced.
+// A peer that has missed the seal starts no more reads, so the first is not served until the second has been asked for.
 func TestAFailedPeerMovesToASealThatIsMendedWhileItReadsTheTable(t *testing.T) {
 	t.Parallel()
-	mended := make(chan struct{})
+	asked, mended := make(chan struct{}), make(chan struct{})
+	noteAsked := sync.OnceFunc(func() { close(asked) })
 	holdSecondChunk := func(h http.Handler) http.Handler {
 		h = spoilers["one-etag"](h)
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, ".seal") && strings.HasPrefix(r.Header.Get("Range"), "bytes=1000-") {
+			holdUntil := func(released <-chan struct{}) {
 				select {
-				case <-mended:
+				case <-released:
 				case <-r.Context().Done():
 				}
+			}
+			switch ofSeal, span := strings.HasSuffix(r.URL.Path, ".seal"), r.Header.Get("Range"); {
+			case ofSeal && strings.HasPrefix(span, "bytes=0-"):
+				holdUntil(asked)
+			case ofSeal && strings.HasPrefix(span, "bytes=1000-"):
+				noteAsked()
+				holdUntil(mended)
 			}
 			h.ServeHTTP(w, r)
 		})
