@@ -12,4 +12,4 @@ If that record is lost, nothing tells them from mete's own, and the stage goes w
 
 **Cost.** One more look at each name of an unfinished, archived job.
 
-**Test.** `TestAFileThatIsAddedToAnEarlierJobIsSetAside`, which failed before.
+**Test.** `TestAFileThatIsAddedToAnEarlierJobIsSetAside`, which failed before. `TestAFileThatIsAddedToAnEarlierJobOutlastsThatJobsRecord` is expected to fail.

@@ -767,7 +767,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
 - [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
 - [stray-among-repairs-is-deleted](bug-stray-among-repairs-is-deleted.md): A stray file among the files under repair was deleted with its job
-- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted
+- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted (open, at least in part)
 - [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
 - [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
 - [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status

@@ -24,6 +24,17 @@ Each pass was by a model tester that had written none of the code, on the real p
 | The next fixes to the output, rollbacks and `stage` | Several, up to c06220bf | 34 | 1 loss, 1 wrong answer, 5 holes, 7 broken promises |
 | The next fixes to leaving and the core | Several, before e0bde968 | 35 | 1 wrong answer, 3 hangs, 4 broken promises |
 | What those three left, and later fixes | 9fe48773 to 7b0e5c48 | 29 | 1 wrong answer, 4 hangs |
+| The promises, in 219 fleets | e3f61e5e | 61 | 1 wrong answer, 1 hang, 4 broken promises |
+| Sources, in about 3,000 random scenarios | e3f61e5e | 58 | 2 wrong answers, 2 losses, 1 hole, 3 hangs, 5 broken promises |
+| Agents, `status`, `stage`, backups and upgrades | e3f61e5e | 55 | 3 wrong answers, 3 broken promises |
+| The fixes to the core and to reuse | 29cbfa29, 56d9b40e | 32 | None, but its review had [a change to quorums](proven-convicts.md) undone |
+| The fixes to sources | c8f53aea | About 15 | 3 broken promises |
+| The fixes to the output, joining and `status` | 8da54c77 to 58a35118 | 27 | 1 wrong answer, 1 loss, 1 hole, 1 hang, 1 broken promise |
+| The last fixes to the output, `stage` and `status` | 26f02182, 025e0692 | 27 | 2 wrong answers, 1 hole |
+| The last fixes to sources | 1a8a3d0e, 025e0692 | 27 | 2 hangs, and a loss of speed |
+| The last fixes to the core and the bill | 26f02182, 7f3ed645 | 26 | 3 wrong answers, 2 broken promises |
+
+The last passes still found bugs, so more remain. [Known issues](../docs/known-issues.md#open-issues) lists those that are open, and links to what was tried for each.
 
 ## Trials
 
@@ -38,17 +49,28 @@ Each pass was by a model tester that had written none of the code, on the real p
 - **The checks of earlier releases' bugs, at about 411020c8.** All 43 of one set held, and 96 of the other's 97, with only quorum-reads-many-shares showing.
   Of 17 checks of fleets, one [found a regression](bug-open-pattern-refuses-uri.md).
 - **A smaller audit, without `--every-fault`,** passed 51 fleets and 49 of 50 variants. The other showed new-roster-rebuys-seal-pages.
+- **The audit from seed 91000, at e3f61e5e,** with large fleets of 100, failed in 4 fleets of 445. Two bought a seal's pages again, and one left a read on a full disk uncounted; both bugs are mended.
+  In the fourth the checker was wrong: a peer had been stopped between publishing and saying `done`.
+- **The audit from seed 92000, at 7f3ed645,** failed in 1 of 240 small fleets, and passed one of 800 peers. It was then stopped, since it starved the other checks.
+- **The check of the promises, at 7f3ed645,** on an overloaded machine. No copy was wrong. None of 65 fixed fleets broke a promise, but two cases never came up.
+  Two of 128 fleets of all kinds did: one missed its deadline on a choked disk, and in one an agent said that its disk was away, for no known cause. No member played the lab's attacks.
+  That second run used a corrected checker, which takes an S3 object with a new time of writing and no manifest for a new version, as [mete does](time-of-writing.md).
+- **The checks of earlier releases' bugs, at 190e7808.** All 43 of one set held, all 17 checks of fleets, and 96 of 97, with only quorum-reads-many-shares showing.
 
-## Leads from the latest passes
+## Leads from the last nine passes
 
-- An object in a tree was once published as a blend after an overwrite, behind an S3 gateway whose clock was ahead of its files'.
-- Checksums and seals that are stored with gzip encoding are refused on some object stores.
+- In the audit's fleet 92152, `done` counted 81 reads where the vault had served 82. Two other fleets had a `cost` that was slightly low. A read that is called off may be refunded wrongly.
+- After a seal that was made with `--from`, a release of the same sizes inherits the old count of reads, and once stalled for 90 s.
+- One peer with two flipped bits and a tight `--max-reads` waited beside a finished fleet. Eight reruns passed.
+- With no roster, a sealed release of a few pieces waits for about 40 s before it finishes.
+- A 403 with `Retry-After`, or a gzipped manifest that is cut short, has a `get` wait until `--timeout`. A file on Caddy that is dated before 1970 is refused.
+- With three staged hosts under `--faults crash`, one that lacked the marker held up the others for 15 minutes.
+- Apache's `CheckSpelling` answers 300 for some deleted names, which stops a sync.
+
+## Leads that remain from the seven passes before those
+
 - Five of 63 fleets raised alarms that were not traced.
 - Seats whose credit an earlier job had spent gained only every 20 to 30 s, and were not seen to finish.
-- A rerun on a tight disk after a late seal failed with a full disk in 7 runs of 40, though no byte had changed. A cause that fits is [mended](bug-new-times-fill-tight-disk.md).
-- One paused agent may have said `done` after another machine took over its output. That showed, and is [mended](bug-lapsed-machine-acts-on.md).
-- A paused machine's late removal, pruning or write on a shared output was not fenced, though its publishing was. [Part of that](bug-late-call-outlasts-claim.md) remains.
-- Seeds 213 and 232 of the test of saved chunks failed. Both [are mended](bug-third-change-rebuys-own-reads.md), but a few others still fail.
 - `internal/fleettest` failed once with a sealed peer stuck at 69%. The test's name was lost, and it has not recurred.
 
 ## Leads from the later passes

@@ -122,6 +122,9 @@ Unless the fix was undone, an ordinary test now asserts the marked case, with th
   whose old form also finishes; and `TestANewRunWaitsForThePortOfTheLastRunsPeer`, whose forerunner is now a real peer and not a bare socket.
 - The three planted bugs about a gate's debtors, and "nobody stays for a follower", were run in their new text, and each was caught.
 - Ten planted bugs whose meaning, test or complaint had changed were run, and each was caught. The others only follow the code's new text.
+- `TestAFailedPeerMovesToASealThatIsMendedWhileItReadsTheTable` had assumed an order of two requests, which its vault now enforces. Its assertions are the same.
+- The planted bug "a contradicted piece read for ever" moved to the line that a member now passes first, and the same search catches it. Nothing is planted in the old line any more,
+  which followers still reach. That change has had no second reader.
 - The other changes add cases, or follow a new signature, message or mock.
 
 ## From e3f61e5e to 1a8a3d0e

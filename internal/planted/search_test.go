@@ -26,7 +26,7 @@ var caughtByTheSearch = []mutant{
 		"protocol/explore.TestSmallFleets/quorum,1-of-4,2-pieces", "the cause of two reads"},
 	{"a new report after each restart", "protocol/verify/records.go", "s.Report(n%s.Job.Peers, n/s.Job.Peers)", "",
 		"protocol/explore.TestSmallFleets/seal,1-of-3,2-pieces,restart", "the cause of two reads"},
-	{"a contradicted piece read for ever", "protocol/verify/pieces.go", "s.misfit(i) // or", "// or",
+	{"a contradicted piece read for ever", "protocol/verify/pieces.go", "s.misfit(i)\n\t\ts.update(i)\n\t\treturn true", "s.update(i)\n\t\treturn true",
 		"protocol/explore.TestSmallFleets/seal,1-of-3,2-pieces,wrong-hash", "is paid for twice"},
 	{"a piece in a standoff read for ever", "protocol/verify/state.go", "if v.standoff.Has(i) || v.overruled", "if v.overruled",
 		"protocol/explore.TestSmallFleets/quorum,1-of-3,1-pieces,garbled,credit,rot", "for ever"},
