@@ -33,8 +33,7 @@ type Data interface {
 type Object struct {
 	dataset.File
 	io.ReaderAt
-	close  func() error
-	former string // see formerHeader
+	close func() error
 }
 
 // Close releases the object.
@@ -53,7 +52,7 @@ func Files(d Data) ([]dataset.File, error) {
 		if err != nil {
 			return nil, err
 		}
-		return []dataset.File{{Size: o.Size, Version: o.Version, Dated: o.Dated}}, o.Close()
+		return []dataset.File{{Size: o.Size, Version: o.Version}}, o.Close()
 	}
 	var all []dataset.File
 	err := folder.Walk(func(prefix string) ([]dataset.File, error) { return d.Folder("", prefix) }, func(f dataset.File) error {

@@ -1,17 +1,26 @@
 package vault
 
 import (
+	"errors"
 	"io/fs"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 	"mete/internal/source/folder"
 )
 
-// disk is a file or a folder on this machine.
-type disk struct{ *folder.Root }
+// disk is a file or a folder on this machine. Every version that it gives can be relied on:
+// where a file's times prove nothing, the version follows the file's bytes.
+type disk struct {
+	*folder.Root
+	prints *fingerprints
+}
 
 // OnDisk returns the file or folder at path.
 func OnDisk(path string) (Data, error) {
@@ -23,24 +32,72 @@ func OnDisk(path string) (Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	root.TrustsFineTimes = true
-	return disk{root}, nil
+	return disk{root, new(fingerprints)}, nil
 }
 
-func (d disk) Open(name string) (*Object, error) {
-	d.ForgetDevices(time.Second) // not for each read, since on Lustre it takes a question to every server
+func (d disk) Open(name string) (*Object, error) { return d.open(name, true) }
+
+// OpenToRead is Open, but does not hash a whole file again only to serve a part of it.
+// It may return a version that is out of date, and then a read of any byte that has changed fails.
+func (d disk) OpenToRead(name string) (*Object, error) { return d.open(name, false) }
+
+func (d disk) open(name string, fresh bool) (*Object, error) {
+	d.ForgetDevices(time.Second) // Not for each read, since on Lustre it takes a question to every server.
 	f, err := d.Root.Open(name)
 	if err != nil {
 		return nil, err
 	}
-	d.Outlast(f)
-	return &Object{File: f.File, ReaderAt: f, close: f.Close, former: f.FormerVersion()}, nil
+	o := &Object{File: f.File, ReaderAt: f, close: f.Close}
+	if o.Dated = false; !f.Dated || f.Size == 0 {
+		d.Outlast(f)
+		return o, nil
+	}
+	switch p, err := d.prints.of(f, fresh); {
+	case err == nil:
+		o.Version, o.ReaderAt = p.version, checked{f, p}
+	case errors.Is(err, backend.ErrChanged): // The file is being written, so this version is gone already.
+		o.ReaderAt = failing{err}
+	default:
+		f.Close()
+		return nil, err
+	}
+	return o, nil
 }
+
+// failing is a file of which no byte can be read.
+type failing struct{ err error }
+
+func (f failing) ReadAt([]byte, int64) (int, error) { return 0, f.err }
 
 func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
 	if prefix == top {
 		d.ForgetDevices(0)
 	}
 	files, err := d.Root.Folder(top, prefix, folder.FollowWithinRoot)
-	return slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular }), err
+	if err != nil {
+		return nil, err
+	}
+	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular })
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range files {
+		if files[i].Dated {
+			workers.Go(func() error { return d.describeByBytes(&files[i]) })
+		}
+	}
+	return files, workers.Wait()
+}
+
+// describeByBytes replaces a listed file's description with the one that Open gives.
+// A file that is gone, or that the vault may not read, keeps a version that no read will match.
+func (d disk) describeByBytes(f *dataset.File) error {
+	f.Dated = false
+	o, err := d.Open(f.Name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	*f = o.File
+	return o.Close()
 }

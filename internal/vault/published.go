@@ -32,12 +32,6 @@ type digest struct {
 	sum     []byte
 }
 
-var errUnsureVersion = errors.New("this disk keeps no true change times, so the vault could not tell when its hashes go stale; " +
-	"leave out --digest and --seal, and run 'mete seal' for each release")
-
-// unsure reports whether a file can get other bytes under its version.
-func unsure(f dataset.File) bool { return f.Dated && f.Size > 0 }
-
 // warmUp spares the first readers a wait that would look like a hang.
 func (v *Vault) warmUp() error {
 	files, err := Files(v.config.Data)
@@ -72,8 +66,6 @@ func (v *Vault) listedDigest(f dataset.File) ([]byte, error) {
 func (v *Vault) digest(f dataset.File) ([]byte, error) {
 	if !v.config.Digest || !f.Mode.IsRegular() || f.Name == sealName(v.config.Data) {
 		return nil, nil
-	} else if unsure(f) {
-		return nil, errUnsureVersion
 	}
 	p := &v.published
 	sum, err, _ := p.hashing.Do(f.Version+f.Name, func() (any, error) {
@@ -90,8 +82,11 @@ func (v *Vault) digest(f dataset.File) ([]byte, error) {
 }
 
 // open finds a file, or the vault's own seal. want is the version asked for, if any.
-func (v *Vault) open(name, want string) (*Object, error) {
+func (v *Vault) open(name, want string, toRead bool) (*Object, error) {
 	if v.config.SealPieceChunks == 0 || name != sealName(v.config.Data) {
+		if d, ok := v.config.Data.(interface{ OpenToRead(string) (*Object, error) }); ok && toRead {
+			return d.OpenToRead(name)
+		}
 		return v.config.Data.Open(name)
 	}
 	if seal := v.published.seal.Load(); seal.Version == want {
@@ -104,8 +99,6 @@ func (v *Vault) currentSeal() (*Object, error) {
 	files, err := Files(v.config.Data)
 	if err != nil {
 		return nil, err
-	} else if slices.ContainsFunc(files, unsure) {
-		return nil, errUnsureVersion
 	}
 	p := &v.published
 	p.sealing <- struct{}{}

@@ -28,8 +28,6 @@ type entry struct {
 	ModTime int64     `json:"mtime_ns,omitempty"`
 	// Live marks a link that leads to something, or out of the vault, so that a reader does not take it for one whose disk is away.
 	Live bool `json:"live,omitempty"`
-	// Dated is as datedHeader.
-	Dated bool `json:"dated,omitempty"`
 }
 
 // An entryName keeps any bytes that are not UTF-8, as in nginx's listings. Package json would replace them.
@@ -62,12 +60,6 @@ const mountHeader = "Mete-Mount"
 // modTimeHeader has a file's time in Unix nanoseconds, where Last-Modified would have only seconds.
 const modTimeHeader = "Mete-Mtime"
 
-// datedHeader marks a file whose disk keeps no true change time, so that other bytes can come under the same ETag.
-const datedHeader = "Mete-Dated"
-
-// formerHeader has the ETag that release dea0d410 gave a file, if that was another.
-const formerHeader = "Mete-Former-ETag"
-
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
 	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
@@ -93,7 +85,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, f := range files {
-		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link.String(), ModTime: f.ModTime, Dated: f.Dated}
+		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link.String(), ModTime: f.ModTime}
 		if f.Link.String() != "" {
 			d, ok := v.config.Data.(interface{ MayBeAway(name string) bool })
 			e.Type, e.Live = "link", ok && !d.MayBeAway(f.Name)
@@ -118,7 +110,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 
 func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name string) error {
 	want := r.Header.Get("If-Match")
-	o, err := v.open(name, want)
+	o, err := v.open(name, want, r.Method == http.MethodGet)
 	if err != nil {
 		return err
 	}
@@ -154,12 +146,6 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	}
 	if r.Method == http.MethodHead && o.Mode.Perm() != 0 {
 		h.Set(folderModesHeader, v.folderModes(name))
-	}
-	if o.Dated {
-		h.Set(datedHeader, "1")
-	}
-	if o.former != "" && o.former != o.Version {
-		h.Set(formerHeader, o.former)
 	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")

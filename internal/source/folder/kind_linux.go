@@ -2,8 +2,6 @@ package folder
 
 import (
 	"os"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,29 +18,26 @@ func timekeepingAt(path string, device uint64) (timekeeping, error) {
 
 func timekeepingOf(magic uint32, mounted func() volume) timekeeping {
 	switch magic {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
-		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
-		return trueTimes
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic:
+		if mounted().has("ro") { // A disk that is read-only as a whole may be an image. A read-only bind mount does not have this option.
+			return unsureTimes
+		}
+		return fineTimes
+	case unix.NFS_SUPER_MAGIC:
+		return fineTimes
+	case unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
+		return clusterTimes
 	case unix.OVERLAYFS_SUPER_MAGIC:
 		return layeredTimes
-	case unix.EROFS_SUPER_MAGIC_V1, unix.UDF_SUPER_MAGIC:
-		return madeUpTimes
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
 		return unsureInodes
 	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		switch v := mounted(); {
-		case slices.Contains(wholeFileSystems, strings.TrimPrefix(v.Kind, "fuse.")), slices.Contains(strings.Split(v.Options, ","), "serverino"):
-			return unsureTimes
-		case v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && (!strings.HasPrefix(v.Source, "/dev/") || strings.HasPrefix(v.Source, "/dev/shm/")): // it shows another folder, as bindfs does
-			return madeUpTimes
+		if !mounted().keepsInodes() {
+			return unsureInodes
 		}
-		return unsureInodes
 	}
 	return unsureTimes
 }
-
-// wholeFileSystems are those of FUSE that are meant to store inode numbers and change times, or to pass a disk's on.
-var wholeFileSystems = []string{"ceph-fuse", "glusterfs", "juicefs", "mergerfs", "virtiofs"}
 
 // hasBirthTime reports whether a file's own layer records when it was made. Disks do, and images such as squashfs do not.
 func hasBirthTime(path string) bool {

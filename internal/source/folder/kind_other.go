@@ -2,23 +2,11 @@
 
 package folder
 
-import (
-	"os"
-	"strings"
-
-	"golang.org/x/sys/unix"
-)
+import "os"
 
 // Only Linux's file systems are known to keep true change times.
 
-func timekeepingAt(path string, _ uint64) (timekeeping, error) {
-	var st unix.Statfs_t
-	err := unix.Statfs(path, &st)
-	if kind := unix.ByteSliceToString(st.Fstypename[:]); strings.Contains(kind, "fuse") || kind == "exfat" {
-		return madeUpTimes, err
-	}
-	return unsureTimes, err
-}
+func timekeepingAt(string, uint64) (timekeeping, error) { return unsureTimes, nil }
 
 func hasBirthTime(string) bool { return false }
 

@@ -28,15 +28,6 @@ func TestAnOverlayIsTrustedFileByFile(t *testing.T) {
 	}
 }
 
-func TestAServerDoesNotTrustAnImagesTimes(t *testing.T) {
-	t.Parallel()
-	r := Root{TrustsFineTimes: true}
-	r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(unix.SQUASHFS_MAGIC, func() (unknown volume) { return }))
-	if f := r.describe("a", "", &unix.Stat_t{Mtim: unix.Timespec{Sec: 5}, Ctim: unix.Timespec{Sec: 5}}); !f.Dated {
-		t.Errorf("it is described as %+v", f)
-	}
-}
-
 func TestANameThatIsListedAndNotFoundIsNotGone(t *testing.T) {
 	t.Parallel()
 	for removed, want := range map[bool]error{true: nil, false: errUnreachable} {

@@ -1,107 +1,121 @@
 package folder_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"mete/internal/dataset"
 	"mete/internal/faketime"
-	"mete/internal/knownbug"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
+	"mete/internal/tripwire"
 	"mete/internal/vault"
 )
 
-// anImage is data whose files have no change times.
-type anImage struct{ vault.Data }
-
-func (d anImage) Open(name string) (*vault.Object, error) {
-	o, err := d.Data.Open(name)
-	if err == nil {
-		o.Dated = true
+// mapFile maps a file's first byte for writing, and reads it. On tmpfs, a write to that byte then moves no time.
+func mapFile(t *testing.T, path string) (mapped []byte, unmap func()) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	Must(t, err)
+	defer file.Close()
+	mapped, err = unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	Must(t, err)
+	if mapped[0] == 0 {
+		t.Fatal("the file starts with a zero")
 	}
-	return o, err
-}
-
-func (d anImage) Folder(top, prefix string) ([]dataset.File, error) {
-	files, err := d.Data.Folder(top, prefix)
-	for i := range files {
-		files[i].Dated = true
-	}
-	return files, err
+	return mapped, func() { _ = unix.Munmap(mapped) }
 }
 
 func TestAVaultInMemoryServesItsHashes(t *testing.T) {
 	t.Parallel()
+	for _, c := range []struct {
+		name                        string
+		mappedFirst, unmap, restart bool
+	}{
+		{name: "mapped all along", mappedFirst: true},
+		{name: "mapped before the first listing, and then given up", mappedFirst: true, unmap: true},
+		{name: "mapped between the listings"},
+		{name: "mapped and given up between the listings", unmap: true},
+		{name: "written while the vault is down", unmap: true, restart: true},
+	} {
+		for _, single := range []string{"", "/a"} {
+			dir := inMemory(t)
+			Must(t, os.WriteFile(dir+"/a", []byte("1"), 0o644))
+			serve := func() source.Source {
+				data, err := vault.OnDisk(dir + single)
+				Must(t, err)
+				v, err := vault.New(vault.Config{Data: data, Digest: true})
+				Must(t, err)
+				return MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
+			}
+			var mapped []byte
+			var unmap func()
+			if c.mappedFirst {
+				mapped, unmap = mapFile(t, dir+"/a")
+			}
+			src := serve()
+			before := MustList(t, src)[0]
+			if again := MustList(t, serve())[0]; !again.Same(before) || source.VersionIsMtime(before) {
+				t.Errorf("%s: an unchanged file is listed as %+v, and by another vault as %+v", c.name, before, again)
+			}
+			if !c.mappedFirst {
+				mapped, unmap = mapFile(t, dir+"/a")
+			}
+			if mapped[0] = '2'; c.unmap {
+				unmap()
+			} else {
+				defer unmap()
+			}
+			if c.restart {
+				src = serve()
+			}
+			want := fmt.Sprintf("%x", sha256.Sum256([]byte("2")))
+			if after := MustList(t, src)[0]; after.Version == before.Version || !strings.Contains(fmt.Sprint(after.Checksum), want) {
+				t.Errorf("%s: the file was %+v, and with other bytes is %+v", c.name, before, after)
+			}
+		}
+	}
+}
+
+func TestAVaultInMemoryServesNoOtherBytesUnderAVersion(t *testing.T) {
+	t.Parallel()
 	path := inMemory(t) + "/a"
-	Must(t, os.WriteFile(path, []byte("0"), 0o644))
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	Must(t, err)
-	defer file.Close()
-	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	Must(t, err)
-	defer unix.Munmap(mapped)
-	mapped[0] = '1'
+	content := bytes.Repeat([]byte("0123456789a"), 30_000)
+	Must(t, os.WriteFile(path, content, 0o644))
+	mapped, unmap := mapFile(t, path)
+	defer unmap()
 	data, err := vault.OnDisk(path)
 	Must(t, err)
-	v, err := vault.New(vault.Config{Data: data, Digest: true})
+	o, err := data.Open("a")
 	Must(t, err)
-	src := MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
-	before := MustList(t, src)[0]
-
-	mapped[0] = '2'
-	var broken error
-	if MustList(t, src)[0].Same(before) {
-		broken = errors.New("the file has other bytes under the same ETag and hash")
+	defer o.Close()
+	got, err := io.ReadAll(iotest.HalfReader(io.NewSectionReader(o, 7, o.Size)))
+	if Must(t, err); !bytes.Equal(got, content[7:]) {
+		t.Error("the vault gave other bytes than the file's")
 	}
-	knownbug.Expect(t, "vault-trusts-fine-times", broken)
-}
-
-func TestAVaultVouchesForNoVersionThatHasNoChangeTime(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
-	for _, path := range []string{dir, dir + "/a"} {
-		data, err := vault.OnDisk(path)
-		Must(t, err)
-		data = anImage{data}
-		v, err := vault.New(vault.Config{Data: data})
-		Must(t, err)
-		if f := MustList(t, MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path()))[0]; !source.VersionIsMtime(f) {
-			t.Errorf("a reader would trust %+v", f)
-		}
-		for _, c := range []vault.Config{{Data: data, Digest: true}, {Data: data, SealPieceChunks: 1}} {
-			if _, err := vault.New(c); err == nil || !strings.Contains(err.Error(), "mete seal") {
-				t.Errorf("a vault that would keep hashes under such a version started with %v", err)
-			}
-		}
+	mapped[0] = 'x'
+	if n, err := o.ReadAt(make([]byte, 2), 0); n > 0 || !errors.Is(err, source.ErrChanged) {
+		t.Errorf("a read of the old version gave %d bytes, and %v", n, err)
 	}
 }
 
-func TestAVaultThatLeavesOutInodesGivesItsFormerETags(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
-	for _, path := range []string{dir, dir + "/a"} {
-		serve := func(inodesMadeUp bool) source.Source {
-			data, err := vault.OnDisk(path)
-			if Must(t, err); inodesMadeUp {
-				data.(remountable).MakeUpInodes()
-			}
-			v, err := vault.New(vault.Config{Data: data})
-			Must(t, err)
-			return MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
-		}
-		was, src := MustList(t, serve(false))[0], serve(true)
-		is := MustList(t, src)[0]
-		if former := src.Traits().FormerVersion(t.Context(), is); is.Same(was) || former != was.Version {
-			t.Errorf("%s has become %s, which is said to have been %s", was.Version, is.Version, former)
-		}
+// This test is not parallel, since a process that another test starts would hold the file open for a moment.
+func TestAFileThatIsLeftAloneKeepsItsMark(t *testing.T) {
+	path := inMemory(t) + "/a"
+	Must(t, os.WriteFile(path, []byte("1"), 0o644))
+	file, err := os.Open(path)
+	Must(t, err)
+	defer file.Close()
+	if first := tripwire.MarkOf(file); !tripwire.MarkOf(file).Proves(first) {
+		t.Error("the vault would hash the file for every listing")
 	}
 }
 
@@ -115,12 +129,12 @@ func TestAVaultNoticesAnotherFileSystemOnItsDevice(t *testing.T) {
 		for path, after := range map[string]time.Duration{dir: 0, dir + "/a": time.Second} {
 			data, err := vault.OnDisk(path)
 			Must(t, err)
-			_, err = vault.Files(data)
+			before, err := vault.Files(data)
 			Must(t, err)
 			data.(remountable).MakeUpInodes()
 			time.Sleep(after)
-			if files, err := vault.Files(data); err != nil || !files[0].Dated {
-				t.Errorf("it still vouches for %+v (%v)", files, err)
+			if files, err := vault.Files(data); err != nil || files[0].Same(before[0]) {
+				t.Errorf("the version still rests on the inode and times: %+v (%v)", files, err)
 			}
 		}
 	})

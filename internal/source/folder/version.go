@@ -13,6 +13,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/tripwire"
 )
 
 // ETag derives a strong ETag from whatever identifies a version.
@@ -36,11 +37,17 @@ func modTime(st *unix.Stat_t) int64 { return dataset.ModTimeOf(time.Unix(st.Mtim
 type timekeeping int
 
 const (
-	unsureTimes timekeeping = iota // squashfs gives the mtime in its place; on tmpfs a write through mmap may change neither
-	trueTimes
-	layeredTimes // an overlay passes on the times of each file's own layer
-	madeUpTimes  // the mtime may stand in, with its fraction of a second, as on most FUSE mounts
-	unsureInodes // as madeUpTimes, and the mount may make up its inode numbers too, as sshfs does
+	// unsureTimes prove nothing. An image has the times that its builder chose, FUSE may make them up,
+	// and on tmpfs a write through a mapping moves none.
+	unsureTimes timekeeping = iota
+	// unsureInodes are unsureTimes on a mount that may make up its inode numbers too, as sshfs does.
+	unsureInodes
+	// fineTimes are set by a kernel, which gives them a fraction of a second. A time with no fraction may be a builder's.
+	fineTimes
+	// clusterTimes are set by the servers of a cluster's file system, which may count whole seconds.
+	clusterTimes
+	// layeredTimes are an overlay's, which passes on the times of each file's own layer.
+	layeredTimes
 )
 
 // timekeepingAt is the function of that name, but remembers each device's answer.
@@ -64,18 +71,18 @@ func (r *Root) ForgetDevices(interval time.Duration) {
 }
 
 // hasChangeTime reports whether the file at path has a change time that no program can set.
-func (r *Root) hasChangeTime(path string, st *unix.Stat_t, kept timekeeping) bool {
+func hasChangeTime(path string, st *unix.Stat_t, kept timekeeping) bool {
 	if kept == layeredTimes {
 		return st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
 	}
-	return kept == trueTimes || kept == unsureTimes && r.TrustsFineTimes && st.Ctim.Nsec != 0
+	return kept == clusterTimes || kept == fineTimes && st.Ctim.Nsec != 0
 }
 
 // describe returns the plain file of this name, which lies at path.
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
 	kept := r.timekeepingAt(path, st)
-	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st, kept), ModTime: modTime(st)}
+	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !hasChangeTime(path, st, kept), ModTime: modTime(st)}
 	if kept == unsureInodes {
 		f.Version = versionWithoutInode(st)
 	}
@@ -148,6 +155,9 @@ func (f *File) ReadAt(b []byte, off int64) (int, error) {
 
 // FormerVersion returns what release dea0d410 called the file's version.
 func (f *File) FormerVersion() string { return f.opened }
+
+// Mark returns what can later show that the file has had no writer since now.
+func (f *File) Mark() tripwire.Mark { return tripwire.MarkOf(f.file) }
 
 // Close releases the file.
 func (f *File) Close() error { return f.file.Close() }

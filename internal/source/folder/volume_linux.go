@@ -3,6 +3,7 @@ package folder
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -22,4 +23,19 @@ func volumeOf(device uint64) volume {
 		}
 	}
 	return volume{}
+}
+
+// has reports whether the file system itself, and not only one of its mounts, has an option.
+func (v volume) has(option string) bool {
+	return slices.Contains(strings.Split(v.Options, ","), option)
+}
+
+// wholeFileSystems are those of FUSE that are meant to store inode numbers, or to pass a disk's on.
+var wholeFileSystems = []string{"ceph-fuse", "glusterfs", "juicefs", "mergerfs", "virtiofs"}
+
+// keepsInodes reports whether a FUSE or SMB volume gives a file the same inode number at each mount.
+func (v volume) keepsInodes() bool {
+	// bindfs and its like show another folder, and name it as their source.
+	showsFolder := v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && (!strings.HasPrefix(v.Source, "/dev/") || strings.HasPrefix(v.Source, "/dev/shm/"))
+	return showsFolder || v.has("serverino") || slices.Contains(wholeFileSystems, strings.TrimPrefix(v.Kind, "fuse."))
 }
