@@ -41,7 +41,7 @@ func TestAListThatIsCutShortTakesNoFileFromTheCopy(t *testing.T) {
 			s.listOnly("a")
 			s.refuse(gone, func(r *http.Request) bool { return r.URL.Path == "/b" })
 			for range 2 {
-				s.getAlone(1, s.url, byList...).await(t, "sub/c.*still serves.*--skip-unfit-seal", 1)
+				s.getAlone(1, s.url, byList...).await(t, "sub/c.*still serves.*--allow deletions", 1)
 			}
 			s.mustHold("sub/c", []byte("sub/c"))
 			s.listOnly("a", "sub/c")
@@ -57,7 +57,7 @@ func TestAnAgentDropsAnUnlistedFileOnlyOnceTheVaultHas(t *testing.T) {
 	agent := s.startAgent(byList...)
 	agent.await(t, `"event":"switched"`, 1)
 	s.listOnly("a", "b")
-	agent.await(t, `"postponed".*still serves.*--skip-unfit-seal`, 1)
+	agent.await(t, `"postponed".*still serves.*--allow deletions`, 1)
 	s.mustHold("current/sub/c", []byte("sub/c"))
 	check(t, os.Remove(filepath.Join(s.data, "sub/c")))
 	if agent.await(t, `"event":"switched"`, 2); s.holds("p0/current/sub/c", []byte("sub/c")) {

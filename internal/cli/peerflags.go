@@ -142,9 +142,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = cfg.Identity(); err != nil {
 		return cfg, terms, err
 	}
-	options := p.options // an agent loads its configuration from two goroutines
-	options.NoLiars, options.HangUpsDeny, options.SumsWaived = !terms.Declaration.Byzantine, terms.SkipUnfitSeal, terms.SkipWeakChecksums
-	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, options); err == nil {
+	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, sourceOptions(p.options, terms)); err == nil {
 		if endpoint := cfg.Source.Traits().Endpoint; endpoint != "" {
 			cfg.Policy.Host += depot.AtEndpoint + endpoint
 		}

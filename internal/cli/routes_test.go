@@ -53,6 +53,8 @@ func TestATableHoldsForEveryCommandThatTakesItsDataset(t *testing.T) {
 			{name: "typed beats table", table: "marker = 'a'", typed: "--marker b", flag: "marker", want: "b"},
 			{name: "lists do not add up", general: "exclude = ['a']", table: "exclude = ['b', 'c']", flag: "exclude", want: "[b,c]"},
 			{name: "empty list", general: "exclude = ['*.bam']", table: "exclude = []", flag: "exclude", want: "[]"},
+			{name: "kinds as a list", general: "allow = ['deletions']", table: "allow = ['mirror', 'hang-up']", flag: "allow", want: "[mirror,hang-up]"},
+			{name: "kinds as text", general: "allow = 'mirror,hang-up'", flag: "allow", want: "[mirror,hang-up]"},
 			{name: "seed file beats weaker seed", general: "seed = 'old'", typed: "--seed-file new", flag: "seed", want: ""},
 			{name: "empty value", general: "seal = 'a'", table: "seal = ''", refusal: "--seal is empty"},
 			{name: "empty item", table: "include = ['']", refusal: "--include is empty"},

@@ -183,7 +183,7 @@ func TestWhatAnIndexHidesBecauseItIsDeniedStaysInTheCopy(t *testing.T) {
 			refusal.Store(status)
 			if p.Get(); status == http.StatusForbidden {
 				p.AwaitExit(1)
-				p.Await(`sub/b.*--skip-unfit-seal`)
+				p.Await(`sub/b.*--allow deletions`)
 			} else {
 				p.AwaitExit(0)
 			}

@@ -32,7 +32,7 @@ func TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames(t *testing.T) {
 		f.Must(os.Remove(s.path("b")))
 		run := s.start(p, "get", "--ignore-etags", "--checksums", s.listSums("a"))
 		knownbug.Expect(f.T, "ignored-etags-refuse-deletion", refusalOf(run, "may be denied"))
-		s.start(p, "get", "--ignore-etags", "--checksums", s.listSums("a"), "--skip-unfit-seal")
+		s.start(p, "get", "--ignore-etags", "--checksums", s.listSums("a"), "--allow", "deletions")
 		p.AwaitDone()
 	})
 }
@@ -52,7 +52,7 @@ func TestAFileMayLeaveItsManifestWhileACacheServesIt(t *testing.T) {
 		})
 		run := s.start(p, "get", "--files-from-checksums", "--checksums", s.listSums("a"))
 		knownbug.Expect(f.T, "cached-deleted-file-stops-sync", refusalOf(run, "cut short"))
-		s.start(p, "get", "--files-from-checksums", "--checksums", s.listSums("a"), "--skip-unfit-seal")
+		s.start(p, "get", "--files-from-checksums", "--checksums", s.listSums("a"), "--allow", "deletions")
 		p.AwaitDone()
 	})
 }
@@ -67,7 +67,7 @@ func TestAFileMayLeaveASealedTreeWhoseServerFailsOnUnknownNames(t *testing.T) {
 		f.Mete("seal", "http://"+VaultHost+"/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
 		s.answerUnknownNames(http.StatusBadGateway)
 		knownbug.Expect(f.T, "dead-upstream-holds-deletion", refusalOf(s.start(p, "get", "--timeout", "1m"), "502 Bad Gateway"))
-		s.start(p, "get", "--skip-unfit-seal").AwaitExit(0)
+		s.start(p, "get", "--allow", "deletions").AwaitExit(0)
 	})
 }
 
@@ -86,7 +86,7 @@ func TestAFileMayLeaveAServerThatSuggestsOtherNames(t *testing.T) {
 			return r.URL.Path == "/vault/b"
 		})
 		knownbug.Expect(f.T, "spelling-check-refuses-deletion", refusalOf(s.start(p, "get", "--trust-mtime"), "300 Multiple"))
-		s.start(p, "get", "--trust-mtime", "--skip-unfit-seal")
+		s.start(p, "get", "--trust-mtime", "--allow", "deletions")
 		p.AwaitDone()
 	})
 }

@@ -59,6 +59,10 @@ func TestAFolderWhoseDiskIsAwayIsNotEmptied(t *testing.T) {
 		p.Get()
 		refuses(p, "no longer mounted", whole)
 		p.Get("--skip-unfit-seal")
+		refuses(p, "no longer mounted.*--allow unmounted", whole)
+		p.Get("--allow", "deletions,web-page,mirror,hang-up")
+		refuses(p, "no longer mounted", whole)
+		p.Get("--allow", "unmounted")
 		p.AwaitDone()
 	})
 }
@@ -189,7 +193,7 @@ func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
 				s := withLaggingMirror(f, d)
 				s.start(f.Peers[0], "get", "--trust-mtime")
 				f.Peers[0].AwaitFailure("redirected to an older file")
-				s.start(f.Peers[0], "get", "--trust-mtime", "--skip-unfit-seal").AwaitExit(0)
+				s.start(f.Peers[0], "get", "--trust-mtime", "--allow", "mirror").AwaitExit(0)
 			})
 		})
 	}

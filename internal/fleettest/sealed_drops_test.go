@@ -20,7 +20,7 @@ func TestAVaultsOwnSealEmptiesNoFolderWhoseDiskIsAway(t *testing.T) {
 		unmountDisk(f)
 		p.Get()
 		refuses(p, "no longer mounted", whole)
-		p.Get("--skip-unfit-seal")
+		p.Get("--allow", "unmounted")
 		p.AwaitDone()
 	})
 }

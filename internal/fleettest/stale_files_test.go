@@ -48,7 +48,7 @@ func TestAFileThatIsServedOlderThanItsIndexShowsIsNotCopied(t *testing.T) {
 				})
 				if s.start(f.Peers[0], "get", "--trust-mtime"); server != "lighttpd" {
 					f.Peers[0].AwaitFailure("a cache serves")
-					s.start(f.Peers[0], "get", "--trust-mtime", "--skip-unfit-seal").AwaitExit(0) // for an index whose times are wrong
+					s.start(f.Peers[0], "get", "--trust-mtime", "--allow", "mirror").AwaitExit(0) // for an index whose times are wrong
 					time.Sleep(c.cached)
 					s.start(f.Peers[0], "get", "--trust-mtime")
 				}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/doubt"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/state"
@@ -15,7 +16,9 @@ import (
 // A server that is down for maintenance may answer every name with one page, and status 200. That must not replace a single file.
 
 // takesAnyPage reports whether a hash will judge the file, or the operator has.
-func (t Terms) takesAnyPage() bool { return t.Checksums[""].Algorithm() != "" || t.SkipUnfitSeal }
+func (t Terms) takesAnyPage() bool {
+	return t.Checksums[""].Algorithm() != "" || t.Allow.Has(doubt.WebPage)
+}
 
 // largestPage is more than a maintenance page takes.
 const largestPage = 1 << 20
@@ -53,7 +56,7 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 	if err != nil || beside.Seal && served.Version == f.Version && beside.Object != served.Object+seal.Suffix {
 		return err
 	}
-	return fmt.Errorf("%w; try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal", ErrFallback)
+	return doubt.WebPage.Refuse(fmt.Errorf("%w; try again later, or give its hash with --sha256", ErrFallback))
 }
 
 // namesNote has a single file's address and, on a second line, the version that it had when its server
@@ -83,9 +86,9 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 		case errors.Is(err, errMovedOn):
 			return err
 		case same(other) && suspect:
-			return fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
-				"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal for one run", source.ErrUnsupported)
-		case same(other), renewed && t.SkipUnfitSeal && err != nil && !source.Fatal(err):
+			return doubt.WebPage.Refuse(fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
+				"try again later, or give its hash with --sha256", source.ErrUnsupported))
+		case same(other), renewed && t.Allow.Has(doubt.WebPage) && err != nil && !source.Fatal(err):
 			version = ""
 		case err != nil && !source.Fatal(err):
 			return nil
@@ -108,7 +111,7 @@ func askStranger(ctx context.Context, src source.Source, f dataset.File, suspect
 	_ = source.Retry(ctx, source.OnRetry(ctx), func() error { // it ends with err or ctx
 		other, err = source.Insist(ctx, func() (other dataset.File, err error) {
 			if other, err = src.Stat(ctx, source.Stranger); err != nil {
-				err = fmt.Errorf("%w (the new file may be a maintenance page; if the server is meant to fail on this name, add --skip-unfit-seal for one run)", err)
+				err = doubt.WebPage.Refuse(fmt.Errorf("%w, so the new file may be a maintenance page", err))
 			}
 			return other, err
 		})
@@ -130,9 +133,9 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	for i, f := range l.Files {
 		if !f.WebPage {
 			continue
-		} else if f.Size > 0 && !sums[f.Name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.SkipUnfitSeal {
-			return fmt.Errorf("%w: it serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, "+
-				"give its hash with --sha256 or --checksums, or add --skip-unfit-seal", source.ErrUnsupported, f.Object)
+		} else if f.Size > 0 && !sums[f.Name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.Allow.Has(doubt.WebPage) {
+			return doubt.WebPage.Refuse(fmt.Errorf("%w: it serves %s as a web page, as it would during maintenance; try again later, or "+
+				"give its hash with --sha256 or --checksums", source.ErrUnsupported, f.Object))
 		}
 		l.Files[i].WebPage = false // so that the job's files are as its record has them
 	}
@@ -142,8 +145,8 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 // checkLagging refuses a file that a mirror serves in an older version than the vault lists, unless a seal or a hash will judge its bytes.
 func (l *Listing) checkLagging(sums map[string]dataset.Checksum, t Terms) error {
 	for _, name := range l.lagging {
-		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.SkipUnfitSeal {
-			return fmt.Errorf("%w, or give its hash with --checksums; if the mirror is always filled first, add --skip-unfit-seal", source.Lags(name))
+		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.Allow.Has(doubt.Mirror) {
+			return doubt.Mirror.Refuse(fmt.Errorf("%w, or give its hash with --checksums", source.Lags(name)))
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
@@ -154,6 +155,7 @@ func (l *Listing) checkSealGone(ctx context.Context, r sealReader, lastTry bool)
 	}
 	if lastTry && r.terms.SkipUnfitSeal { // not at once: a refusal that passes should take nothing away
 		l.Warnings = append(l.Warnings, "the seal cannot be read, so the copy loses its "+lost)
+		l.lostWithSeal = slices.Sorted(slices.Values(last.Hidden()))
 		return nil
 	}
 	err = fmt.Errorf("the seal cannot be read (%v), and without it the copy would lose its %s; have the seal served whole, or to go on without, add --skip-unfit-seal or remove %s",

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"mete/internal/doubt"
 	"mete/internal/source/backend"
 )
 
@@ -35,7 +36,7 @@ func (s *Server) do(ctx context.Context, method string, u *url.URL, header http.
 			if resp, err = s.send(ctx, method, u, header.Clone()); !hidden || !hungUp(err) {
 				return resp, err
 			} else if !s.options.HangUpsDeny {
-				return nil, fmt.Errorf("%w (if the server is meant to hang up on this name, add --skip-unfit-seal, or to 'mete seal' --skip-denied-links)", err)
+				return nil, fmt.Errorf("%w, or --skip-denied-links to 'mete seal'", doubt.HangUp.Refuse(err))
 			}
 		}
 		if resp, _ = backend.FollowUp(ctx, func() (*http.Response, error) { return s.send(ctx, method, s.at(""), http.Header{}) }); resp == nil {
