@@ -14,6 +14,7 @@ data:
   # from 'mete fleet seed' in the ConfigMap mete-roster, under the key seed, at most two hours before.
   # METE_SEED_FILE: /roster/seed
   METE_LOG_FORMAT: json
+  METE_METRICS: ":7948"
   METE_HARD_LINKS: "true" # saves a copy for each version; other pods must mount the data read-only
 ---
 apiVersion: apps/v1
@@ -34,6 +35,8 @@ spec:
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
       enableServiceLinks: false
+      tolerations: # Nodes that are reserved for some jobs, as those with GPUs are, need the data too.
+        - {operator: Exists, effect: NoSchedule}
       initContainers:
         # Makes the node's key once, and logs its public half. A Secret with
         # every key in it would let one compromised node speak for them all.
@@ -62,6 +65,9 @@ spec:
             - secretRef: {name: mete-vault, optional: true}
           ports:
             - {name: peers, containerPort: 7946}
+            - {name: metrics, containerPort: 7948}
+          readinessProbe:
+            httpGet: {path: /ready, port: metrics}
           resources:
             requests: {cpu: 250m, memory: 256Mi}
           volumeMounts:

@@ -27,7 +27,9 @@ func (p *peerFlags) trackVault(rawURL string) {
 // A get may read more while it serves others, so its bill stays open until the screen closes.
 func (s *screen) trackOutcome(e event.Event) {
 	if e.Event == s.success {
-		s.reporter.Succeeded()
+		if s.reporter.Succeeded(); s.onSuccess != nil {
+			s.onSuccess()
+		}
 	}
 	if s.success == event.Switched && (e.Event == event.Switched || e.Event == event.Failed) {
 		s.closeBill()

@@ -17,7 +17,7 @@ type selectionFlags struct {
 
 func (s *selectionFlags) register(f *pflag.FlagSet) {
 	f.StringArrayVar(&s.include, "include", nil, "copy only the files that match this `glob`, in rclone's syntax, such as '*.vcf' or '/fasta/**'; may be repeated")
-	f.StringArrayVar(&s.exclude, "exclude", nil, "leave out the files that match this `glob`, whatever else selects them; may be repeated")
+	f.StringArrayVar(&s.exclude, "exclude", nil, "leave out the files and folders that match this `glob`, whatever else selects them; may be repeated")
 	f.StringVar(&s.filesFrom, "files-from", "", "copy only the paths in this `file`, one on each line, and any that --include adds")
 }
 

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -166,16 +164,16 @@ func (d vaultDataFlags) open(args []string) (vault.Data, error) {
 	if len(args) > 0 {
 		return vault.OnDisk(args[0])
 	}
-	size, err := humanize.ParseBytes(d.size)
+	size, err := parseBytes(d.size)
 	switch {
-	case err != nil || size > math.MaxInt64/2:
-		return nil, usagef("--generate %q is not a size; write it as 40GB, 512MiB or 1000000", d.size)
+	case err != nil:
+		return nil, usagef("--generate %q is not a size; %v", d.size, err)
 	case d.files < 0 || d.files > 1e6:
 		return nil, usagef("--files must be between 1 and a million")
 	case d.files == 0:
-		return vault.Generate(int64(size), d.seed), nil
+		return vault.Generate(size, d.seed), nil
 	}
-	return vault.GenerateTree(int64(size), d.files, d.seed), nil
+	return vault.GenerateTree(size, d.files, d.seed), nil
 }
 
 func vaultSumCommand() *cobra.Command {

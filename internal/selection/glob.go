@@ -2,6 +2,7 @@ package selection
 
 import (
 	"errors"
+	"path"
 	"regexp"
 	"strings"
 )
@@ -16,6 +17,26 @@ type pattern struct {
 func (p pattern) matchesAllBelow(folder string) bool {
 	glob := canonical(p.glob)
 	return strings.HasSuffix(glob, "**") && !strings.Contains(glob, `\`) && !strings.Contains(glob, "{{") && p.MatchString(folder)
+}
+
+// excludes reports whether a name is left out by the pattern, as an --exclude. As in rsync, tar and Git, a glob
+// that matches a folder leaves out all that the folder holds. A glob that ends in a bare "*" is the exception:
+// as in rclone, it stands only for the files at that level.
+func (p pattern) excludes(name string) bool {
+	return p.MatchString(name) || p.excludesFolderOf(name)
+}
+
+// excludesFolderOf reports whether the pattern names a folder above a name, or the folder itself if the name ends in "/".
+func (p pattern) excludesFolderOf(name string) bool {
+	if glob := canonical(p.glob); path.Base(glob) == "*" || strings.HasSuffix(glob, "**") {
+		return false
+	}
+	for i := range len(name) {
+		if name[i] == '/' && p.MatchString(name[:i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayMatchBelow reports whether a path in a folder could match, judging by an anchored glob's depth and the plain text that it starts with.
@@ -63,6 +84,8 @@ func compile(glob string) (*regexp.Regexp, error) {
 			token, braces = `(?:`, braces+1
 		case token == "," && braces > 0:
 			token = `|`
+		case token == ",":
+			return nil, errors.New(`it has a comma outside braces; give each glob by itself, or write {a,b}, or \, for the character itself`)
 		case token == "}" && braces > 0:
 			token, braces = `)`, braces-1
 		case token == "}", token == "[", token == "]", token == `\`:

@@ -68,20 +68,24 @@ func matchesAny(patterns []pattern, name string) bool {
 	return slices.ContainsFunc(patterns, func(p pattern) bool { return p.MatchString(name) })
 }
 
+func (s *Selection) excludes(name string) bool {
+	return slices.ContainsFunc(s.exclude, func(p pattern) bool { return p.excludes(name) })
+}
+
 // Has reports whether a file or link of this name is selected. An empty folder's name ends in "/".
 func (s *Selection) Has(name string) bool {
 	if s == nil {
 		return true
 	}
 	_, named := slices.BinarySearch(s.names, name)
-	return (named || len(s.include)+len(s.names) == 0 || matchesAny(s.include, name)) && !matchesAny(s.exclude, name)
+	return (named || len(s.include)+len(s.names) == 0 || matchesAny(s.include, name)) && !s.excludes(name)
 }
 
 // Wants is Has for a file. For a folder, whose name ends in "/", it is false only if nothing at or below it can be selected.
 func (s *Selection) Wants(name string) bool {
 	if s == nil || !strings.HasSuffix(name, "/") {
 		return s.Has(name)
-	} else if slices.ContainsFunc(s.exclude, func(p pattern) bool { return p.matchesAllBelow(name) }) {
+	} else if slices.ContainsFunc(s.exclude, func(p pattern) bool { return p.matchesAllBelow(name) || p.excludesFolderOf(name) }) {
 		return false
 	}
 	next, _ := slices.BinarySearch(s.names, name)
@@ -94,7 +98,7 @@ func (s *Selection) Named() []string {
 	if s == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return matchesAny(s.exclude, name) })
+	return slices.DeleteFunc(slices.Clone(s.names), s.excludes)
 }
 
 // ErrUnmet means that a tree lacks a file that the list names, or has no selected file at all.

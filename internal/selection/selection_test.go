@@ -19,7 +19,6 @@ func TestGlobs(t *testing.T) {
 		"/*.vcf":           "a.vcf",
 		"./a.vcf":          "a.vcf",
 		"?.{bam,log}":      "b.bam x/dir/d.log",
-		"dir":              "",
 		"ir/**":            "",
 		"dir/*":            "dir/a.vcf x/dir/d.log",
 		"dir/":             "dir/a.vcf dir/sub/é.vcf x/dir/d.log",
@@ -53,9 +52,40 @@ func TestGlobs(t *testing.T) {
 	}
 }
 
+func TestAnExcludeLeavesOutTheFoldersThatItMatches(t *testing.T) {
+	t.Parallel()
+	files := strings.Fields("raw/a raw/sub/b x/raw x/y/raw/c rawer/d .git/e a,b.zarr/f empty/")
+	for glob, want := range map[string]string{
+		"raw":     "raw/a raw/sub/b x/raw x/y/raw/c",
+		"/raw":    "raw/a raw/sub/b",
+		"raw/sub": "raw/sub/b",
+		".*":      ".git/e",
+		"*.zarr":  "a,b.zarr/f",
+		`a\,b*`:   "a,b.zarr/f",
+		"empty":   "empty/",
+		"/raw/*":  "raw/a",
+	} {
+		s, err := New(nil, []string{glob}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range files {
+			if left := slices.Contains(strings.Fields(want), name); s.Has(name) == left || !left && !s.Wants(path.Dir(name)+"/") && path.Dir(name) != "." {
+				t.Errorf("%s should leave out %s: %t", glob, name, left)
+			}
+		}
+	}
+	if s, _ := New(nil, []string{"raw"}, nil); s.Wants("x/raw/") {
+		t.Error("an excluded folder would be listed")
+	}
+	if s, _ := New([]string{"raw"}, nil, nil); s.Has("raw/a") {
+		t.Error("an include with no slash takes a folder")
+	}
+}
+
 func TestBadGlobsAreRefused(t *testing.T) {
 	t.Parallel()
-	for _, glob := range []string{"", "[a", "a]", "{a", "a}", "***", `a\`, "{{(}}", "[]", "[z-a]"} {
+	for _, glob := range []string{"", "[a", "a]", "{a", "a}", "***", `a\`, "{{(}}", "[]", "[z-a]", "*.txt,*.fa"} {
 		if _, err := New(nil, []string{glob}, nil); err == nil {
 			t.Errorf("%q was taken", glob)
 		}

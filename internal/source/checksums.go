@@ -22,13 +22,16 @@ var (
 
 // ParseChecksums reads what sha256sum or md5sum prints, with or without --tag, or openssl does,
 // and returns the checksums by name. Names lose any "./" and any doubled slash.
-// A file that has both kinds is held to both.
+// A file that has both kinds is held to both. The list may be clear-signed with PGP, but the signature is not checked.
 func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	sums := map[string]dataset.Checksum{}
 	lines := bufio.NewScanner(textfile.NewReader(r))
+	var signed clearSigned
 	for n := 1; lines.Scan(); n++ {
-		line := lines.Text()
-		if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {
+		line, err := signed.unwrap(lines.Text())
+		if err != nil {
+			return nil, fmt.Errorf("line %d %w", n, err)
+		} else if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
 		name, sum, err := parseChecksumLine(line)
@@ -45,6 +48,8 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	}
 	if err := lines.Err(); err != nil {
 		return nil, fmt.Errorf("reading checksums: %w", err)
+	} else if signed.isCut() {
+		return nil, errors.New("it is cut short: its PGP signature has no end")
 	}
 	if len(sums) == 0 { // as a failed sha256sum leaves it; the user expects a check
 		return nil, errors.New("it has no checksums")

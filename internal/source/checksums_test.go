@@ -37,7 +37,11 @@ $M  both`)
 	if err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v, error %v", got, err)
 	}
-	for _, bad := range []string{"$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>", "", "# a comment\n"} {
+	const head, foot = "-----BEGIN PGP SIGNED MESSAGE-----\r\nHash: SHA256\r\n\r\n", "-----BEGIN PGP SIGNATURE-----\n\niQIzBAEB\n=abcd\n-----END PGP SIGNATURE-----\n\n"
+	if got, err := parse(head + "# a: 5 bytes\n$S  a \n- $M  b\n" + foot); err != nil || !maps.Equal(got, map[string]dataset.Checksum{"a": sha, "b": md5}) {
+		t.Errorf("a signed list gave %v, error %v", got, err)
+	}
+	for _, bad := range []string{head + "$S  a\n", head + "$S  a\n" + foot + "$S  b\n", "$S  b\n" + head + "$S  a\n" + foot, head + foot, "$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>", "", "# a comment\n"} {
 		if got, err := parse(bad); err == nil {
 			t.Errorf("%q gave %v", bad, got)
 		}

@@ -38,14 +38,24 @@ func (h Host) peer(hostPort string) (fleet.Peer, error) {
 	return fleet.NewPeer(name, hostPort, h.Place)
 }
 
-var login = regexp.MustCompile(`^\w[\w.@-]*$`)
+var (
+	login    = regexp.MustCompile(`^\w[\w.@-]*$`)
+	comment  = regexp.MustCompile(`#[^\r\n]*`)
+	mpiSlots = regexp.MustCompile(`[ \t](max[_-])?slots[ \t]*=[ \t]*\d+\b`)
+)
 
 // ParseHosts reads a list such as "n[1-3,07],ada@gpu=eu/b", whose items are parted by commas or white space.
+// The list may be a scheduler's host file: comments and MPI's counts of slots are ignored, and so is a host that is repeated exactly.
 // No name that it returns has a meaning to a shell, or can pass for an option.
 func ParseHosts(list string) ([]Host, error) {
 	var hosts []Host
-	seen := map[string]bool{}
-	for _, item := range splitItems(strings.TrimPrefix(list, "\ufeff")) {
+	seen, items := map[string]Host{}, map[string]bool{}
+	list = mpiSlots.ReplaceAllString(comment.ReplaceAllString(strings.TrimPrefix(list, "\ufeff"), ""), " ")
+	for _, item := range splitItems(list) {
+		if items[item] {
+			continue
+		}
+		items[item] = true
 		words, err := expand(item, MaxHosts-len(hosts))
 		if err != nil {
 			return nil, fmt.Errorf("%.80q: %w", item, err)
@@ -63,10 +73,12 @@ func ParseHosts(list string) ([]Host, error) {
 			p, err := h.peer("any:1")
 			if err != nil {
 				return nil, err
-			} else if seen[strings.ToLower(p.Name)] {
-				return nil, fmt.Errorf("%s is named twice", h.Address)
+			} else if first, repeated := seen[strings.ToLower(p.Name)]; repeated && first == h {
+				continue
+			} else if repeated {
+				return nil, fmt.Errorf("%s is named twice, in different ways", h.Address)
 			}
-			seen[strings.ToLower(p.Name)] = true
+			seen[strings.ToLower(p.Name)] = h
 			hosts = append(hosts, h)
 		}
 	}

@@ -16,18 +16,23 @@ func spelled(hosts []Host) string {
 }
 
 var goodLists = map[string]string{
-	"a,b":                  "a b",
-	"n[1-3,7],gpu":         "n1 n2 n3 n7 gpu",
-	"n[08-10]":             "n08 n09 n10",
-	"n[9-10].example":      "n9.example n10.example",
-	"r[1-2]n[1-2]=eu/b":    "r1n1=eu/b r1n2=eu/b r2n1=eu/b r2n2=eu/b",
-	"ada@10.0.0.[1-2],::1": "ada@10.0.0.1 ada@10.0.0.2 ::1",
-	"\ufeffa\r\nb, c,\r\n": "a b c",
+	"a,b":                                   "a b",
+	"n[1-3,7],gpu":                          "n1 n2 n3 n7 gpu",
+	"n[08-10]":                              "n08 n09 n10",
+	"n[9-10].example":                       "n9.example n10.example",
+	"r[1-2]n[1-2]=eu/b":                     "r1n1=eu/b r1n2=eu/b r2n1=eu/b r2n2=eu/b",
+	"ada@10.0.0.[1-2],::1":                  "ada@10.0.0.1 ada@10.0.0.2 ::1",
+	"# rack 1\na # old [\r\n#b\rc":          "a c",
+	"a slots=4 max_slots=8\nb\tslots = 2\n": "a b",
+	"a\na\nb\nb\nn[1-2],n2":                 "a b n1 n2",
+	"\ufeffa\r\nb, c,\r\n":                  "a b c",
 }
 
 var badLists = map[string]string{
 	"":                           "no host",
 	"a,ada@A":                    "named twice",
+	"a=eu,a=us":                  "named twice",
+	"# a":                        "no host",
 	"n[1-":                       "lacks its ]",
 	"n[]":                        "not a number",
 	"n[3-1]":                     "rising range",

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -67,7 +68,14 @@ func oneIf(set bool) float64 {
 	return 0
 }
 
-// Handler serves this peer's own /metrics. If the process has other datasets, each series names its own.
+// Ready reports whether this process has put a verified copy in place.
+func (r *Reporter) Ready() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.succeeded != 0
+}
+
+// Handler serves this peer's own /metrics, and /ready for a readiness probe. If the process has other datasets, each series names its own.
 func (r *Reporter) Handler(others ...*Reporter) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
@@ -79,8 +87,14 @@ func (r *Reporter) Handler(others ...*Reporter) http.Handler {
 			}
 			s.reporter(r)
 		}
+		s.dataset = ""
 		s.process()
 		s.send(w)
+	})
+	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
+		if !r.Ready() || slices.ContainsFunc(others, func(r *Reporter) bool { return !r.Ready() }) {
+			http.Error(w, "there is no verified copy yet", http.StatusServiceUnavailable)
+		}
 	})
 	return mux
 }
@@ -95,6 +109,7 @@ func (s *scrape) reporter(r *Reporter) {
 	r.mu.Unlock()
 	s.add("mete_last_success_timestamp_seconds", float64(now.Succeeded), "When this process last put a verified copy in place, or 0.")
 	s.add("mete_vault_bytes_total", float64(spent.Bytes), "Bytes of files received from the vault.")
+	s.add("mete_read_chunks_total", float64(spent.Chunks), "Chunks read from the vault by this process.")
 	s.add("mete_vault_requests_total", float64(spent.Requests), "Requests of every kind sent to the vault.")
 	s.add("mete_peer_bytes_total", float64(spent.Moved), "Bytes of pieces received from other peers, as sent.")
 }
@@ -118,7 +133,7 @@ func (s *scrape) peer(r *Report) {
 	s.add("mete_held_bytes", float64(r.Held), "How much of the job's data is here.")
 	s.add("mete_done", oneIf(r.Done), "1 if the copy is complete and verified.")
 	s.add("mete_waiting", oneIf(r.Waiting != ""), "1 if the peer cannot continue.")
-	s.add("mete_read_chunks_total", float64(r.Reads), "Chunks read for this job, across restarts.")
+	s.add("mete_job_read_chunks", float64(r.Reads), "Chunks read for this job, across restarts.")
 	s.add("mete_share_chunks", r.Job.Share, "One copy divided among the healthy peers.")
 	s.add("mete_credit_chunks", float64(r.Credit), "What this peer may read on suspicion alone.")
 	s.add("mete_links", float64(r.Links), "Open links to other peers.")

@@ -3,6 +3,7 @@ package status
 import (
 	"net/http"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -47,5 +48,28 @@ func TestCountersOutlastABill(t *testing.T) {
 	_, body := get(url, "")
 	if strings.Contains(body, never) || !strings.Contains(body, "\nmete_vault_bytes_total 42\n") || !strings.Contains(body, "\nmete_peer_bytes_total 900\n") {
 		t.Errorf("after a sync:\n%s", body)
+	}
+}
+
+func TestTheCountOfChunksOutlastsAJob(t *testing.T) {
+	t.Parallel()
+	r := newReporter(protocol.Status{Reads: 150})
+	r.Dataset, r.Traffic = "a", new(backend.Traffic)
+	r.Traffic.Chunks.Add(80)
+	r.CloseBill()
+	r.Traffic.Chunks.Add(150)
+	_, body := get(serve(t, "0", r.Handler(&Reporter{Dataset: "b"})).URL+"metrics", "")
+	if !strings.Contains(body, "\nmete_read_chunks_total{dataset=\"a\"} 230\n") || regexp.MustCompile(`\nprocess_\w+\{`).MatchString(body) {
+		t.Errorf("after two syncs of one of two datasets:\n%s", body)
+	}
+}
+
+func TestTheAlertsFire(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs promtool")
+	}
+	if out, err := exec.Command("promtool", "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -167,7 +167,7 @@ func TestMetrics(t *testing.T) {
 	for handler, lines := range map[http.Handler][]string{
 		n.watcher(t).Handler(): {`mete_fleet_peers{region="ap-south",state="silent"} 1`, `mete_fleet_held_ratio{region="us-east"} 0.5`, "mete_fleet_read_chunks 20000"},
 		newReporter(protocol.Status{HeldBytes: 70, Reads: 5, Suspects: []int{1, 3}}).Handler(): {
-			"mete_held_bytes 70", "# TYPE mete_read_chunks_total counter", "mete_read_chunks_total 5", "mete_suspected_peers 2", "mete_done 0"},
+			"mete_held_bytes 70", "# TYPE mete_read_chunks_total counter", "mete_job_read_chunks 5", "mete_suspected_peers 2", "mete_done 0"},
 		(&Reporter{Version: "v9"}).Handler(): {`mete_build_info{version="v9",protocol="` + job.Version + `"} 1`},
 	} {
 		_, body := get(serve(t, "0", handler).URL+"metrics", "")
