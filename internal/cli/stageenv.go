@@ -28,12 +28,12 @@ var vaultVariables = map[string]struct {
 		[]string{source.AnonymousEnv, "AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_SESSION_TOKEN"},
 		[][]string{awsRegion, awsEndpoint, {"AWS_ENDPOINT_URL_STS"}, {"AWS_EC2_METADATA_DISABLED"}},
 	},
-	"gs": {others: [][]string{{"STORAGE_EMULATOR_HOST"}, {"GOOGLE_CLOUD_PROJECT"}}},
+	"gs": {[]string{"METE_GCS_ANONYMOUS"}, [][]string{{"STORAGE_EMULATOR_HOST"}, {"GOOGLE_CLOUD_PROJECT"}}},
 	"az": {
 		[]string{azureConnection, "AZURE_STORAGE_KEY", "AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_ANON", "AZURE_CLIENT_SECRET"},
 		[][]string{{azureConnection, azureAccount}, {"AZURE_TENANT_ID"}, {"AZURE_CLIENT_ID"}, {"AZURE_TOKEN_CREDENTIALS"}},
 	},
-	"hf": {[]string{"HF_TOKEN"}, [][]string{{"HF_ENDPOINT"}}},
+	"hf": {[]string{"HF_TOKEN", "HUGGING_FACE_HUB_TOKEN"}, [][]string{{"HF_ENDPOINT"}}},
 }
 
 const (

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
 	"sync"
 
 	"mete/internal/dataset"
@@ -22,13 +21,14 @@ type renewing struct {
 	current backend.Backend
 }
 
-func renewed(o Options, connect func() (backend.Backend, error)) (backend.Backend, error) {
-	if info, err := os.Stat(o.CredentialsFile); err != nil || !info.Mode().IsRegular() { // a pipe can be read only once
+// renewed returns the backend that connect makes with the credentials in a file, which need not exist yet.
+func renewed(file string, connect func() (backend.Backend, error)) (backend.Backend, error) {
+	if !backend.Replaceable(file) {
 		return connect()
 	}
-	text, _ := textfile.Read(o.CredentialsFile) // connect gives the error
+	text, _ := textfile.Read(file) // connect gives the error
 	b, err := connect()
-	return &renewing{file: o.CredentialsFile, connect: connect, text: text, current: b}, err
+	return &renewing{file: file, connect: connect, text: text, current: b}, err
 }
 
 // after returns the backend to use after one that was denied, or after nil.

@@ -26,12 +26,13 @@ type store struct{ container *container.Client }
 
 // New takes "CONTAINER/NAME". The name is not percent-encoded.
 func New(location string, o backend.Options) (backend.Backend, error) {
-	name, key, _ := strings.Cut(location, "/")
-	if name == "" || strings.ContainsAny(name, ":@?#%.") {
-		return nil, fmt.Errorf("%w: write az://CONTAINER/NAME, with the account in %s or %s", backend.ErrUnsupported, connectionEnv, accountEnv)
+	name, key, err := split(location)
+	if err != nil {
+		return nil, err
 	}
-	client := objects.NewClient(nil, o)
-	c, err := connect(name, o, client)
+	client, options := objects.NewClient(nil, o), &container.ClientOptions{}
+	options.Transport, options.Retry.MaxRetries = transport{client}, -1 // every attempt must be charged
+	c, err := connect(name, o, client, options)
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +42,26 @@ func New(location string, o backend.Options) (backend.Backend, error) {
 		return nil, errConnection
 	}
 	return &objects.Bucket{Store: store{c}, Client: client, Root: "az://" + name + "/", Key: key, Options: o}, nil
+}
+
+// Connect returns the SDK's own client for "CONTAINER/NAME", with the endpoint and the credentials that New would use.
+// It is for uploads, so it repeats failed requests and gives up on none for being slow. Pass its errors through Explain.
+func Connect(location string, o backend.Options) (c *container.Client, key string, err error) {
+	name, key, err := split(location)
+	if err != nil {
+		return nil, "", err
+	}
+	client, options := objects.NewClient(nil, o), &container.ClientOptions{}
+	options.Transport = client.ForUploads()
+	c, err = connect(name, o, client, options)
+	return c, key, err
+}
+
+func split(location string) (name, key string, err error) {
+	if name, key, _ = strings.Cut(location, "/"); name == "" || strings.ContainsAny(name, ":@?#%.") {
+		err = fmt.Errorf("%w: write az://CONTAINER/NAME, with the account in %s or %s", backend.ErrUnsupported, connectionEnv, accountEnv)
+	}
+	return name, key, err
 }
 
 // A transport sends the SDK's requests. Its errors quote no URL, which may hold a signature.
@@ -103,7 +124,7 @@ func (s store) List(ctx context.Context, prefix, _, token string) (keys []object
 	}
 	page, err := s.container.NewListBlobsFlatPager(options).NextPage(ctx)
 	if err != nil {
-		return nil, "", explain(err)
+		return nil, "", Explain(err)
 	} else if page.Segment == nil { // the SDK takes any other XML for an empty last page
 		return nil, "", objects.ErrGarbled
 	}
@@ -115,7 +136,7 @@ func (s store) List(ctx context.Context, prefix, _, token string) (keys []object
 
 func (s store) Head(ctx context.Context, key string) (objects.Key, error) {
 	p, err := s.container.NewBlobClient(key).GetProperties(ctx, nil)
-	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType, LastModified: p.LastModified}, p.Metadata), explain(err)
+	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType, LastModified: p.LastModified}, p.Metadata), Explain(err)
 }
 
 func (s store) Get(ctx context.Context, key, etag string, off, n int64) (resp *http.Response, served string, err error) {
@@ -128,7 +149,7 @@ func (s store) Get(ctx context.Context, key, etag string, off, n int64) (resp *h
 		options.AccessConditions = &blob.AccessConditions{ModifiedAccessConditions: &blob.ModifiedAccessConditions{IfMatch: &match}}
 	}
 	answer, err := s.container.NewBlobClient(key).DownloadStream(policy.WithCaptureResponse(ctx, &resp), &options)
-	return resp, version(answer.ETag), explain(err)
+	return resp, version(answer.ETag), Explain(err)
 }
 
 // advice is for the codes that waiting will not cure, whatever their status.
@@ -141,8 +162,8 @@ var advice = map[string]string{
 	"InvalidResourceName":                 "check the container's name",
 }
 
-// explain reduces one of the SDK's errors to its status and code. The store's message is dropped, as it may quote the signed request.
-func explain(err error) error {
+// Explain reduces one of the SDK's errors to its status and code. The store's message is dropped, as it may quote the signed request.
+func Explain(err error) error {
 	answer, ok := errors.AsType[*azcore.ResponseError](err)
 	if !ok {
 		return rest.TransportError(err)

@@ -37,9 +37,7 @@ var (
 
 // connect uses a connection string, from the credentials file or the environment. With none it
 // uses the account that the environment names: with its key, a signature, or else Azure's default credentials.
-func connect(name string, o backend.Options, client *objects.Client) (*container.Client, error) {
-	options := &container.ClientOptions{}
-	options.Transport, options.Retry.MaxRetries = transport{client}, -1 // every attempt must be charged
+func connect(name string, o backend.Options, client *objects.Client, options *container.ClientOptions) (*container.Client, error) {
 	options.PerCallPolicies = []policy.Policy{new(dater)}
 	fromString := func(connection string) (*container.Client, error) {
 		connection = strings.TrimSpace(connection)

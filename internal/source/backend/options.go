@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"net/url"
+	"os"
 	"strings"
+	"syscall"
 )
 
 // Options say how to reach a vault.
@@ -61,6 +63,16 @@ func (o Options) For(vaultURL, otherURL string) Options {
 		o.Traffic = nil // another server is not on the vault's bill
 	}
 	return o
+}
+
+// Replaceable reports whether a later read of a file of credentials may find other ones. It may if the file has yet to be made.
+// It cannot if the file is a pipe, which can be read only once, or has no name by which to replace it, like those that 'mete stage' sends.
+func Replaceable(file string) bool {
+	info, err := os.Stat(file)
+	if err != nil {
+		return file != ""
+	}
+	return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 0
 }
 
 // CredentialsEnv names the variable that holds an HTTP vault's credentials,

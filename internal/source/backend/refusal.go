@@ -16,6 +16,7 @@ type Refusal struct {
 	RetryAfter time.Duration
 	Throttled  bool     // the vault asks for fewer requests, though its status does not say so
 	Fatal      error    // nil if the refusal may pass
+	Awaits     string   // what must happen before a refusal passes, if the operator may have to see to that
 	At         *url.URL // where any redirects ended, if a web server refused
 }
 
@@ -50,6 +51,8 @@ func (r *Refusal) Error() string {
 	}
 	if r.Fatal != nil {
 		text += ": " + r.Fatal.Error()
+	} else if r.Awaits != "" {
+		text += ": " + r.Awaits
 	}
 	return text
 }

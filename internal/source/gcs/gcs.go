@@ -29,37 +29,47 @@ const (
 )
 
 type store struct {
-	client  *objects.Client
-	objects string // the URL of the bucket's objects
-	payer   string // the project that is billed, if the reader pays
-	tokens  *tokens
+	client      *objects.Client
+	bucket, key string
+	objects     string // the URL of the bucket's objects
+	payer       string // the project that is billed, if the reader pays
+	tokens      *tokens
 }
 
 // New takes "BUCKET/NAME". The name is not percent-encoded.
 func New(location string, o backend.Options) (backend.Backend, error) {
+	s, err := newStore(location, o, readScope)
+	if err != nil {
+		return nil, err
+	}
+	return &objects.Bucket{Store: s, Client: s.client, Root: "gs://" + s.bucket + "/", Key: s.key, Seeks: true, Sum: dataset.CRC32C, Options: o}, nil
+}
+
+// emulator returns the address that stands in for Google's, if there is one.
+func emulator(o backend.Options) string { return cmp.Or(o.Endpoint, os.Getenv(emulatorEnv)) }
+
+func newStore(location string, o backend.Options, scope string) (*store, error) {
 	bucket, key, _ := strings.Cut(location, "/")
 	if bucket == "" || strings.ContainsAny(bucket, ":@?") {
 		return nil, fmt.Errorf("%w: write gs://BUCKET/NAME, with credentials in a file", backend.ErrUnsupported)
 	}
-	emulator := cmp.Or(o.Endpoint, os.Getenv(emulatorEnv))
-	if emulator != "" && !strings.Contains(emulator, "://") {
-		emulator = "http://" + emulator
+	address := cmp.Or(emulator(o), "https://storage.googleapis.com")
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
 	}
-	endpoint, ok := objects.ParseEndpoint(cmp.Or(emulator, "https://storage.googleapis.com"))
+	endpoint, ok := objects.ParseEndpoint(address)
 	if !ok {
 		return nil, fmt.Errorf("%w: write %s as HOST:PORT or https://HOST, with no user, password or query", backend.ErrUnsupported, emulatorEnv)
 	}
-	s := &store{client: objects.NewClient(endpoint, o), objects: endpoint.Scheme + "://" + endpoint.Host + "/storage/v1/b/" + url.PathEscape(bucket) + "/o"}
+	s := &store{client: objects.NewClient(endpoint, o), bucket: bucket, key: key, objects: endpoint.Scheme + "://" + endpoint.Host + "/storage/v1/b/" + url.PathEscape(bucket) + "/o"}
 	if o.RequesterPays {
 		if s.payer = os.Getenv(projectEnv); s.payer == "" {
 			return nil, fmt.Errorf("%w: with --requester-pays, set %s to the project that pays", backend.ErrUnsupported, projectEnv)
 		}
 	}
 	var err error
-	if s.tokens, err = newTokens(o.CredentialsFile, emulator == "", s.client.ForTokens()); err != nil {
-		return nil, err
-	}
-	return &objects.Bucket{Store: s, Client: s.client, Root: "gs://" + bucket + "/", Key: key, Seeks: true, Sum: dataset.CRC32C, Options: o}, nil
+	s.tokens, err = newTokens(o, scope, s.client.ForTokens())
+	return s, err
 }
 
 // An object has the objectFields of the API's resource.
@@ -152,19 +162,24 @@ func (s *store) get(ctx context.Context, path string, query url.Values, off, n i
 	if query.Has("alt") { // or an object that is stored compressed comes unpacked, and whole
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
+	return s.authorized(req, func() (*http.Response, error) { return s.client.Send(req, off, n) })
+}
+
+// authorized gives a request a token, and has send send it. It turns an answer with an error status into a backend.Refusal.
+func (s *store) authorized(req *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
 	supply := s.tokens.current.Load()
-	token, err := supply.get(ctx)
+	token, err := s.tokens.get(req.Context(), supply)
 	if err != nil {
 		return nil, backend.Mark(err, backend.ErrNotSent)
 	} else if token != nil {
 		token.SetAuthHeader(req)
 	}
-	resp, err := s.client.Send(req, off, n)
+	resp, err := send()
 	if err != nil {
 		return nil, err
 	}
 	lapsed := token != nil && s.tokens.mayHaveLapsed(supply, token, resp.StatusCode)
-	if resp.StatusCode < http.StatusMultipleChoices {
+	if resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == statusResumeUpload && req.Method != http.MethodGet {
 		return resp, nil
 	}
 	r := refusal(resp, token == nil)

@@ -1,10 +1,12 @@
 package gcs
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
+	"cloud.google.com/go/compute/metadata"
 	"golang.org/x/oauth2"
 
 	"mete/internal/source/backend"
@@ -30,5 +32,28 @@ func TestADenialHasCredentialsSoughtAgain(t *testing.T) {
 	_, first := s.Head(t.Context(), "a")
 	if _, second := s.Head(t.Context(), "a"); !backend.Denied(first) || !backend.Absent(second) {
 		t.Errorf("got %v, and then %v", first, second)
+	}
+}
+
+type failingSource struct{ err error }
+
+func (f failingSource) Token() (*oauth2.Token, error) { return nil, f.err }
+
+func TestAGoogleMachineThatGivesNoToken(t *testing.T) {
+	t.Parallel()
+	for what, c := range map[string]struct {
+		err              error
+		anonymous, final bool
+	}{
+		"no service account": {err: metadata.NotDefinedError("token"), anonymous: true},
+		"a denied binding":   {err: &metadata.Error{Code: http.StatusForbidden}, final: true},
+		"a busy server":      {err: &metadata.Error{Code: http.StatusServiceUnavailable}},
+		"no answer":          {err: io.ErrUnexpectedEOF},
+	} {
+		machine := &machineTokens{source: failingSource{c.err}}
+		token, err := (&tokens{issuer: new(witness)}).get(t.Context(), &supply{source: func() oauth2.TokenSource { return machine }})
+		if token != nil || (err == nil) != c.anonymous || backend.Fatal(err) != c.final {
+			t.Errorf("%s: %v", what, err)
+		}
 	}
 }

@@ -25,7 +25,7 @@ import (
 
 type hub struct {
 	client *objects.Client
-	token  string
+	token  *token
 	tree   string // the URL that lists the revision
 	files  string // the URL below which its files lie
 
@@ -60,7 +60,7 @@ func New(location string, o backend.Options) (backend.Backend, error) {
 		files:  fmt.Sprintf("%s/%s/resolve/%s/", endpoint, strings.TrimPrefix(kind+"/"+repo, "models/"), url.PathEscape(revision)),
 	}
 	h.client.HTTP.CheckRedirect = checkRedirect
-	if h.token, err = findToken(o.CredentialsFile); err != nil {
+	if h.token, err = newToken(o.CredentialsFile); err != nil {
 		return nil, err
 	}
 	root := "hf://" + strings.TrimSuffix(strings.TrimSuffix(location, key), "/") + "/"
@@ -169,8 +169,9 @@ func (h *hub) send(ctx context.Context, method, address string, off, n int64) (*
 		return nil, rest.TransportError(err)
 	}
 	req.Header.Set("Accept-Encoding", "identity")
-	if h.token != "" {
-		req.Header.Set("Authorization", "Bearer "+h.token)
+	token := h.token.get()
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	resp, err := h.client.Send(req, off, n)
 	fromStorage := err == nil && resp.Request.URL.Host != req.URL.Host
@@ -183,6 +184,8 @@ func (h *hub) send(ctx context.Context, method, address string, off, n int64) (*
 	resp.Body.Close()
 	r := backend.Refused(resp)
 	switch code := resp.Header.Get("X-Error-Code"); {
+	case (backend.Denied(r) || code == "RepoNotFound") && !fromStorage && h.token.renewedSince(token):
+		return h.send(ctx, method, address, off, n) // a refusal is not billed
 	case code == "GatedRepo":
 		r.Fatal = errGated
 	case code == "RevisionNotFound":

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -147,4 +149,29 @@ func TestOnlyALastingDenialByTheStorageIsFinal(t *testing.T) {
 		}
 	}
 	t.Error("it is asked for ever")
+}
+
+func TestTheTokenIsFoundWhereTheHubsClientFindsIt(t *testing.T) {
+	t.Parallel()
+	if !InChild(t) {
+		return
+	}
+	st := mockHub(false).Start(t)
+	st.Put("a", []byte("data"))
+	st.Options.CredentialsFile = ""
+	saved := filepath.Join(t.TempDir(), "token")
+	os.Setenv("HF_TOKEN_PATH", saved)
+	src := MustNew(t, st.URL+"a", st.Options)
+	for _, token := range []string{"lapsed", Secret} { // the login comes after the start, and is then renewed
+		Must(t, os.WriteFile(saved, []byte(token), 0o600))
+		if _, err := src.List(t.Context()); errors.Is(err, source.ErrDenied) != (token != Secret) {
+			t.Errorf("with %s saved: %v", token, err)
+		}
+	}
+	Must(t, os.WriteFile(saved, []byte("lapsed"), 0o600))
+	for _, tokens := range [][2]string{{"", Secret}, {Secret, "lapsed"}} {
+		os.Setenv("HF_TOKEN", tokens[0])
+		os.Setenv("HUGGING_FACE_HUB_TOKEN", tokens[1])
+		MustList(t, MustNew(t, st.URL+"a", st.Options))
+	}
 }

@@ -6,25 +6,54 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"mete/internal/source/backend"
 	"mete/internal/textfile"
 )
 
-// findToken looks in the file, then in HF_TOKEN, and then where 'hf auth login' saves a token. A public repository needs none.
-func findToken(file string) (string, error) {
-	token := os.Getenv("HF_TOKEN")
-	if file != "" || token == "" {
-		text, err := textfile.Read(cmp.Or(file, savedTokenPath()))
+// A token is a peer's token for the Hub. It is empty if there is none, which a public repository does not need.
+type token struct {
+	file    string // that it came from, or may yet come from
+	current atomic.Pointer[string]
+}
+
+// newToken looks in the file, then in the variables that the Hub's own client reads, and then where 'hf auth login' saves a token.
+func newToken(file string) (*token, error) {
+	t, text := new(token), cmp.Or(os.Getenv("HF_TOKEN"), os.Getenv("HUGGING_FACE_HUB_TOKEN"))
+	if file != "" || text == "" {
+		t.file = cmp.Or(file, savedTokenPath())
+		saved, err := textfile.Read(t.file)
 		if err != nil && file != "" {
-			return "", backend.UnreadableCredentials(err)
+			return nil, backend.UnreadableCredentials(err)
 		}
-		token = string(text)
+		text = string(saved)
 	}
-	if token = strings.TrimSpace(token); strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return "", errors.New("HF_TOKEN, or the file in --credentials, must hold a Hugging Face token and nothing else")
+	if !t.set(text) {
+		return nil, errors.New("HF_TOKEN, or the file in --credentials, must hold a Hugging Face token and nothing else")
 	}
-	return token, nil
+	return t, nil
+}
+
+func (t *token) get() string { return *t.current.Load() }
+
+// set reports false for a text that is no token, and then changes nothing.
+func (t *token) set(text string) bool {
+	if text = strings.TrimSpace(text); strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return false
+	}
+	t.current.Store(&text)
+	return true
+}
+
+// renewedSince reads the file again, and reports whether there is now another token than one that was refused.
+func (t *token) renewedSince(refused string) bool {
+	if backend.Replaceable(t.file) {
+		if text, err := textfile.Read(t.file); err == nil && len(text) > 0 { // it may be half written
+			t.set(string(text))
+		}
+	}
+	return t.get() != refused
 }
 
 func savedTokenPath() string {

@@ -26,11 +26,14 @@ import (
 // renews those that it fetches itself, but reads a credentials file only once.
 // The methods that take no context may be called on nil.
 type keyring struct {
-	load func(context.Context) (aws.Config, error)
+	load      func(context.Context) (aws.Config, error)
+	fixedFile bool // the file of credentials is one that nobody can replace, such as a pipe
 
 	mu       sync.Mutex
 	provider aws.CredentialsProvider
 	inFile   bool // the last keys came from a file
+	inEnv    bool // they came from the environment, which never changes
+	session  bool // they have a session token
 }
 
 type signedWithKey struct{}
@@ -73,6 +76,7 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.inFile = strings.HasPrefix(keys.Source, "SharedConfigCredentials")
+	k.inEnv, k.session = keys.Source == config.CredentialsSourceName, keys.SessionToken != ""
 	if err != nil && ctx.Err() == nil { // a role may be asked for with keys from a file, which have been replaced
 		if c, err := k.load(ctx); err == nil {
 			k.provider = c.Credentials
@@ -81,18 +85,31 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	return keys, err
 }
 
-// expire follows the store's word that the keys have lapsed.
-func (k *keyring) expire() {
+// expire follows the store's word that the keys have lapsed. It reports whether their source can ever give others.
+func (k *keyring) expire() (renewable bool) {
 	if k == nil {
-		return
+		return false
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.inFile {
+	if k.inEnv || k.inFile && k.fixedFile {
+		return false
+	} else if k.inFile {
 		k.reload()
 	} else if cache, ok := k.provider.(*aws.CredentialsCache); ok {
 		cache.Invalidate()
 	}
+	return true
+}
+
+// inSession reports whether the last keys were temporary ones.
+func (k *keyring) inSession() bool {
+	if k == nil {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.session
 }
 
 // lapsed reports whether the session that signed a request was over when that was answered, by either clock. Not every store says so, and no answer to a HEAD can.
@@ -114,7 +131,7 @@ func (k *keyring) renewedSince(req *http.Request) bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.inFile {
+	if !k.inFile || k.fixedFile {
 		return false
 	}
 	was, ok := req.Context().Value(signedWithKey{}).(*aws.Credentials)

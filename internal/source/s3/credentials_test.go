@@ -233,3 +233,37 @@ func TestAContainersKeysAreWaitedForThoughTheAnswerIsCutShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredSessionIsWaitedForOnlyIfItCanBeRenewed(t *testing.T) {
+	t.Parallel()
+	if !InChild(t) {
+		return
+	}
+	const keys = "[default]\naws_access_key_id=A\naws_secret_access_key=x\naws_session_token=old\n"
+	for _, code := range []string{"ExpiredToken", "TokenRefreshRequired"} {
+		nameless, err := os.Open(TempFile(t, keys))
+		Must(t, err)
+		defer nameless.Close()
+		Must(t, os.Remove(nameless.Name()))
+		for from, c := range map[string]struct {
+			file  string
+			final bool
+		}{
+			"the environment":     {"", true},
+			"a file with no name": {fmt.Sprint("/dev/fd/", nameless.Fd()), true},
+			"a file":              {TempFile(t, keys), false},
+			"a program":           {TempFile(t, "[default]\ncredential_process=cat "+TempFile(t, `{"Version":1,"AccessKeyId":"A","SecretAccessKey":"x","SessionToken":"old"}`)), false},
+		} {
+			for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"} {
+				os.Setenv(name, "old")
+			}
+			bucket := ServeS3(t, refuseWith(400, code))
+			bucket.CredentialsFile = c.file
+			for _, key := range []string{"tree/", "file"} { // the answer to a file's HEAD has no code
+				if _, err := MustNew(t, "s3://bucket/"+key, bucket).List(t.Context()); errors.Is(err, source.ErrDenied) != c.final || !strings.Contains(err.Error(), "session has expired") {
+					t.Errorf("%s for %s, with keys from %s: %v", code, key, from, err)
+				}
+			}
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -34,21 +35,39 @@ func (s *Bucket) explain(err error) error {
 	switch {
 	case throttled, passing, r.Code == "RequestTimeTooSkewed":
 		r.Fatal, r.Throttled = nil, throttled
-	case r.Code == "ExpiredToken":
-		r.Fatal = nil
-		s.credentials.expire()
+	case sessionIsOver(r.Code) && s.credentials.expire():
+		r.Fatal, r.Awaits = nil, "this peer's AWS session has expired, so it waits for new keys from the same file, role or program"
+	case sessionIsOver(r.Code):
+		r.Fatal = errSessionOver
 	default:
 		if r.Status <= http.StatusForbidden {
 			r.Fatal = fmt.Errorf("%w; %s", backend.ErrDenied, s.advice(r, answer.Response.Response))
 		}
-		if errors.Is(r, backend.ErrDenied) && lapsed(answer.Response.Response) {
+		if errors.Is(r, backend.ErrDenied) && lapsed(answer.Response.Response) && s.credentials.expire() {
 			r.Fatal = nil
-			s.credentials.expire()
 		} else if errors.Is(r, backend.ErrDenied) && (s.credentials.renewedSince(answer.Response.Request) || s.skewed(answer.Response.Response)) {
 			r.Fatal = nil
 		}
 	}
 	return r
+}
+
+func sessionIsOver(code string) bool { return code == "ExpiredToken" || code == "TokenRefreshRequired" }
+
+var errSessionOver = fmt.Errorf("%w; this peer's AWS session has expired, and keys from the environment or a pipe cannot be renewed; "+
+	"run it again with new keys, or give it a profile or a file that is kept up to date", backend.ErrDenied)
+
+// explainHead looks for the cause of a HEAD's refusal, which has no body to name one. S3 answers 400 to an expired session,
+// and it checks the session before any permission. So a request for a listing shows that cause even to a peer that may not list.
+func (s *Bucket) explainHead(ctx context.Context, key string, err error) error {
+	if !backend.RefusedWith(err, http.StatusBadRequest) || !backend.Fatal(err) || !s.credentials.inSession() {
+		return err
+	}
+	_, listed := call(ctx, s, (*s3.Client).ListObjectsV2, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &key, MaxKeys: new(int32(1))})
+	if r, ok := errors.AsType[*backend.Refusal](listed); ok && sessionIsOver(r.Code) || listed != nil && !backend.Fatal(listed) {
+		return listed
+	}
+	return err
 }
 
 // advice says what to do about a denial. An answer to HEAD has no code, so it gets every likely cause.

@@ -39,6 +39,7 @@ const AnonymousEnv = "METE_S3_ANONYMOUS"
 // A Bucket is an object or a prefix in S3, or in a store that speaks like it.
 type Bucket struct {
 	clock       *rest.Clock // sends reads of chunks; the client sends all else through a PatientClient
+	transport   *http.Transport
 	protected   bool
 	atAWS       bool
 	endpoint    string // as in backend.Traits
@@ -84,7 +85,7 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 	if err != nil {
 		return nil, fmt.Errorf("loading the AWS configuration: %w", err)
 	}
-	keys := &keyring{provider: c.Credentials, load: load}
+	keys := &keyring{provider: c.Credentials, load: load, fixedFile: o.CredentialsFile != "" && !backend.Replaceable(o.CredentialsFile)}
 	c.Credentials = keys
 	if anonymous, _ := strconv.ParseBool(os.Getenv(AnonymousEnv)); anonymous {
 		c.Credentials, keys = nil, nil
@@ -111,7 +112,7 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 			"credentials go in AWS_ACCESS_KEY_ID or a file", backend.ErrUnsupported)
 	}
 	at, _ := url.Parse(cmp.Or(aws.ToString(client.Options().BaseEndpoint), "https:"))
-	s := &Bucket{clock: clock, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
+	s := &Bucket{clock: clock, transport: transport, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
 		tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}
 	if s.atAWS = at.Host == "" || rest.AtAWS(at.Hostname()); !s.atAWS {
 		s.endpoint = at.Host
@@ -269,7 +270,7 @@ func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.Chec
 	if err == nil {
 		s.answersHead.Store(true)
 	}
-	return object, s.naming(s.keyOf(f), err)
+	return object, s.naming(s.keyOf(f), s.explainHead(ctx, s.keyOf(f), err))
 }
 
 func rawResponse(m middleware.Metadata) *http.Response {

@@ -24,7 +24,7 @@ import (
 
 // NoClouds are the variables that point gs://, az:// and hf:// at a closed port, with no search for credentials.
 var NoClouds = map[string]string{
-	"STORAGE_EMULATOR_HOST": closedPort, "HF_ENDPOINT": closedPort, "HF_TOKEN": "", "HF_TOKEN_PATH": os.DevNull,
+	"STORAGE_EMULATOR_HOST": closedPort, "HF_ENDPOINT": closedPort, "HF_TOKEN": "", "HUGGING_FACE_HUB_TOKEN": "", "HF_TOKEN_PATH": os.DevNull,
 	"AZURE_STORAGE_CONNECTION_STRING": "BlobEndpoint=" + closedPort + ";SharedAccessSignature=sig=none",
 }
 
