@@ -21,7 +21,7 @@ type sealedVault struct {
 
 // withSeal returns the vault as it is to be seen under these manifests.
 func (m *Manifests) withSeal(vault source.Source) source.Source {
-	if !m.HasSeal() {
+	if !m.HasSeal() || m.Release != nil {
 		return vault
 	}
 	return sealedVault{vault, m}
@@ -44,11 +44,14 @@ func (v sealedVault) Open(ctx context.Context, f dataset.File, off, n int64) (*s
 
 // sealIsBilled reports whether the seal lies in the vault.
 func (m *Manifests) sealIsBilled() bool {
-	return !m.HasSeal() || IsURL(m.Seal) && source.Host(m.Seal) == source.Host(m.Vault)
+	return !m.HasSeal() || m.Release != nil || IsURL(m.Seal) && source.Host(m.Seal) == source.Host(m.Vault)
 }
 
 // statSeal describes the named seal. One that is absent is an error. Its Object is empty unless it is read by ranges.
 func (m *Manifests) statSeal(ctx context.Context) (f dataset.File, found bool, err error) {
+	if m.Release != nil {
+		return m.Release.Seal(ctx)
+	}
 	if f, err = m.statRanged(ctx); errors.Is(err, source.ErrUnsupported) || source.Denied(err) { // a URL may be signed for GET alone
 		var whole wholeSeal
 		if whole, err = m.openWhole(ctx); err == nil {

@@ -1,0 +1,217 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/source/backend"
+)
+
+const (
+	maxPointerBytes = 64 << 10
+	maxListBytes    = 256 << 20
+)
+
+// URL returns a repository's URL as that of a tree, whether or not it was given with the final "/".
+func URL(rawURL string) string {
+	base, query := rawURL, ""
+	if at := strings.IndexByte(rawURL, '?'); at >= 0 && strings.HasPrefix(rawURL, "http") && strings.Contains(rawURL[:at], "://") {
+		base, query = rawURL[:at], rawURL[at:]
+	}
+	return strings.TrimSuffix(base, "/") + "/" + query
+}
+
+// A Reader reads a repository, and never lists it. Like those of a source, its methods make one attempt, so call them through source.Retry.
+type Reader struct {
+	// Vault is the tree at the repository's URL.
+	Vault source.Source
+}
+
+// Pointer reads the pointer, past any cache. Its error is ErrNoRepository if there is none.
+func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
+	b, err := r.whole(ctx, PointerName, maxPointerBytes)
+	if source.Absent(err) {
+		return nil, fmt.Errorf("%w, as it has no %s; check the URL, or make one with 'mete publish'", ErrNoRepository, PointerName)
+	} else if err != nil {
+		return nil, err
+	}
+	return ParsePointer(b)
+}
+
+// List reads the list of releases that a pointer leads to.
+func (r Reader) List(ctx context.Context, p *Pointer) (*List, error) {
+	if p.List == "" {
+		return new(List), nil
+	}
+	b, err := r.whole(ctx, string(p.List), min(p.List.Size(), maxListBytes))
+	if source.Absent(err) || source.Forbidden(err) { // a bucket that cannot be listed denies what it lacks
+		if now, again := r.Pointer(ctx); again != nil {
+			return nil, again
+		} else if now.List != p.List {
+			return nil, errReplaced
+		} else if source.Absent(err) {
+			err = fmt.Errorf("%w, or a cache has kept an old %s: the list %s is missing", ErrDamaged, PointerName, p.List)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ParseList(p.List, b)
+}
+
+// errReplaced may pass, for a caller that reads the pointer again.
+var errReplaced = errors.New("the repository changed while its list of releases was being read")
+
+// Find returns the release with this name, or the current one for Current. Its error is ErrNoRelease if there is none.
+// It reads the list only for a release that the pointer does not name. Another attempt needs a newer pointer.
+func (r Reader) Find(ctx context.Context, p *Pointer, name string) (Release, error) {
+	for _, named := range p.Named() {
+		if named.Name == name || name == Current && named == p.Current {
+			return *named, nil
+		}
+	}
+	if name == Current {
+		return Release{}, fmt.Errorf("%w: none is current yet; choose one with 'mete release URL NAME'", ErrNoRelease)
+	}
+	l, err := r.List(ctx, p)
+	if err != nil {
+		return Release{}, err
+	}
+	return l.Find(name)
+}
+
+func (r Reader) whole(ctx context.Context, name string, limit int64) ([]byte, error) {
+	body, err := r.Vault.Open(ctx, dataset.File{Name: name}, 0, backend.WholeFile)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	b, err := io.ReadAll(io.LimitReader(body, limit+1)) // what is too long fails to parse
+	if err != nil {
+		return nil, fmt.Errorf("%s: the answer was cut off: %w", name, err)
+	}
+	return b, nil
+}
+
+// Source returns a release as a source whose seal names its files. It never reads the pointer. See resolve.Terms.ForRelease.
+func (r Reader) Source(release Release) source.Source {
+	return &releaseSource{Reader: r, name: release.Name, release: &release}
+}
+
+// Follow is Source for the release with a name, which is looked up when its seal is first asked for.
+// For Current it reads the pointer each time, so that a move shows as a new seal, and it never goes back to a lower serial.
+func (r Reader) Follow(name string) source.Source { return &releaseSource{Reader: r, name: name} }
+
+// A releaseSource turns reads of a release's files into reads of the objects that hold them.
+type releaseSource struct {
+	Reader
+	name string
+
+	mu      sync.Mutex
+	release *Release // nil until it has been found
+	serial  int64    // of the pointer by which it was found
+}
+
+func (s *releaseSource) find(ctx context.Context) (*Release, error) {
+	s.mu.Lock()
+	known := s.release
+	s.mu.Unlock()
+	if known != nil && s.name != Current {
+		return known, nil
+	}
+	p, err := s.Pointer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.Find(ctx, p, s.name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.release != nil && p.Serial < s.serial {
+		return s.release, nil
+	} else if err != nil {
+		return nil, err
+	}
+	s.release, s.serial = &found, p.Serial
+	return s.release, nil
+}
+
+func (s *releaseSource) Seal(ctx context.Context) (dataset.File, bool, error) {
+	r, err := s.find(ctx)
+	if err != nil {
+		return dataset.File{}, false, err
+	}
+	return dataset.File{Name: seal.TreeName, Seal: true, Size: r.Seal.Size(), Object: Place{Key: r.Seal}.String(), Version: seal.VersionOf(string(r.Seal))}, true, nil
+}
+
+// Open needs no version, since an object never changes.
+func (s *releaseSource) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
+	at, err := ParsePlace(f.Object, f.Size)
+	if err != nil {
+		return nil, backend.Mark(err, backend.ErrNotSent)
+	}
+	answer, err := s.Vault.Open(ctx, dataset.File{Name: string(at.Key), Size: at.Key.Size()}, at.Offset+off, n)
+	if errors.Is(err, source.ErrChanged) || source.Absent(err) {
+		return nil, lostObject{f.Name, at.Key, err}
+	} else if err != nil {
+		return nil, err
+	}
+	answer.Immutable = true
+	return answer, nil
+}
+
+// A lostObject is ErrNoRelease. It hides that its cause is a source.ErrChanged, since no upload is under way that could be waited for.
+type lostObject struct {
+	file  string
+	key   Key
+	cause error
+}
+
+func (e lostObject) Error() string {
+	return fmt.Sprintf("the repository lacks %s, which holds %q; the release has been forgotten, or the repository is damaged or only partly copied", e.key, e.file)
+}
+
+func (e lostObject) Unwrap() []error {
+	if backend.Unbilled(e.cause) {
+		return []error{ErrNoRelease, backend.ErrNotSent}
+	}
+	return []error{ErrNoRelease}
+}
+
+func (s *releaseSource) Traits() source.Traits {
+	t := s.Vault.Traits() // the modes of the repository's own folders say nothing about a release's
+	return source.Traits{Tree: true, Address: t.Address, Endpoint: t.Endpoint, Origin: t.Origin, Protected: t.Protected, ClockAhead: t.ClockAhead}
+}
+
+func (s *releaseSource) Ahead() time.Duration { return s.Vault.Ahead() }
+
+func (s *releaseSource) With(source.StatOptions) source.Source { return s }
+
+var errOnlySealed = backend.Mark(errors.New("only its seal says what a release holds, so it can be synced only under the rules seal and direct"), source.ErrUnsupported)
+
+func (s *releaseSource) List(context.Context) (source.Listing, error) {
+	return source.Listing{}, errOnlySealed
+}
+
+func (s *releaseSource) Peek(context.Context, source.Page) (dataset.Hash, error) {
+	return dataset.Hash{}, errOnlySealed
+}
+
+func (s *releaseSource) Stat(context.Context, string) (dataset.File, error) {
+	return dataset.File{}, errOnlySealed
+}
+
+// Of returns the repository behind a source that Source or Follow made, and the name that the source was given.
+func Of(src source.Source) (r Reader, name string, ok bool) {
+	if s, ok := src.(*releaseSource); ok {
+		return s.Reader, s.name, true
+	}
+	return Reader{}, "", false
+}
