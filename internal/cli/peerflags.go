@@ -142,10 +142,11 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = cfg.Identity(); err != nil {
 		return cfg, terms, err
 	}
-	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, sourceOptions(p.options, terms)); err == nil {
+	if cfg.Source, err = systemOf(ctx).openSource(ctx, p.release.vaultURL(rawURL), sourceOptions(p.options, terms)); err == nil {
 		if endpoint := cfg.Source.Traits().Endpoint; endpoint != "" {
 			cfg.Policy.Host += depot.AtEndpoint + endpoint
 		}
+		cfg.Source, terms = p.release.in(cfg.Source, terms)
 		cfg.ReadTwice = p.readTwice.from(cfg.Source)
 		cfg.Policy.ReadTwice, cfg.Policy.SumsWaived = cfg.ReadTwice, terms.SkipWeakChecksums
 		cfg.Policy.ReadOnce = p.readTwice == "never"
