@@ -18,3 +18,6 @@ This scenario's chunks are tiny, and its time follows the disk's more closely th
 **Fix.** The lab's fleets in tests are `Sheltered`: their peers run at niceness 1. CI's own background work [no longer holds up the disk](quick-tests.md).
 We also moved their disks to memory, and undid that, since it made the tests ask for less. They can still miss their deadline on a disk that other work chokes.
 No limit, seed or timeline has changed.
+
+**The niceness is back at its default.** A second reader noted that this entry itself rejects niceness as the cause, so the tests asked for
+less with no sound reason. `Sheltered` is gone.

@@ -86,7 +86,7 @@ func TestFleets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program, Sheltered: true})
+			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -107,7 +107,7 @@ func TestNoForgeryIsRelayed(t *testing.T) {
 				"vault": {"bytes": 2000001, "files": 3, "chunk_bytes": 500, "publishes": "` + publishes + `"},
 				"declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
 				"groups": [{"name": "liars", "count": 3, "attacks": ["wrong-bytes"]}]}`)
-			report, err := Run(t.Context(), sc, Options{Program: program, Sheltered: true})
+			report, err := Run(t.Context(), sc, Options{Program: program})
 			if err != nil {
 				t.Fatal(err)
 			}

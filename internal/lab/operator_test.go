@@ -22,7 +22,7 @@ func TestLimitFlags(t *testing.T) {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			report, err := Run(t.Context(), parse(`{"peers": 8, "vault": {"bytes": 3000000, "chunk_bytes": 500},
-				"args": ["`+flag+`", "500kB"], "limits": {"shares": 2}, "deadline": "90s"}`), Options{Program: program, Sheltered: true})
+				"args": ["`+flag+`", "500kB"], "limits": {"shares": 2}, "deadline": "90s"}`), Options{Program: program})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -54,7 +54,7 @@ func TestStatusPage(t *testing.T) {
 	agreed := errors.New("the page agrees")
 	var url string
 	var view status.View
-	_, err := Run(ctx, sc, Options{Program: buildProgram(t), Sheltered: true, Web: "0", Serving: func(u string) { url = u }, Watch: func(truth Status) {
+	_, err := Run(ctx, sc, Options{Program: buildProgram(t), Web: "0", Serving: func(u string) { url = u }, Watch: func(truth Status) {
 		response, err := http.Get(url + "status.json")
 		if err == nil {
 			defer response.Body.Close()

@@ -19,6 +19,7 @@ func withStaleNodes(c Config, nodes int) Config {
 // withHeadStart has the stale nodes, which are the first, run alone until they have blamed the seal. The other nodes, and the faults, come after that.
 func withHeadStart(c Config) Config {
 	const headStart = 2 * time.Minute
+	c.MisledAlone = true
 	for n := range c.Faults {
 		c.Faults[n].At += headStart
 	}
