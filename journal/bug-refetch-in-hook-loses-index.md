@@ -1,4 +1,4 @@
-# A version that is fetched again during its hook never gets the hook's index (open)
+# A version that is fetched again during its hook never gets the hook's index
 
 **Found by** a model tester, on the operator's tools. Release dea0d410 has it too.
 
@@ -9,7 +9,8 @@
 **Tried, and undone.** A run was not recorded if the agent had found its version removed meanwhile. A model tester then showed that a hook
 which moves its version away and works on succeeded three times, and had the release bought four times (moving-hook-runs-thrice). That is plainer use.
 
-**Left.** The agent cannot see who removed the version. If it was the hook, that must not run again, and if it was the operator, it must.
-An open descriptor would tell a move from a deletion, but a hook may also copy its version and then delete it.
+**Fix.** The agent cannot see who removed the version, so it goes by what was lost. It keeps the folder open during the run. If the name then leads elsewhere,
+the run counts only if the old folder can still be read and holds nothing but the dataset. Otherwise the hook runs once more in the new folder.
+So a hook that only moves its version away still runs once. One that deletes its version, or adds to it and moves it, runs twice, and costs one more copy.
 
-**Tests.** `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` is expected to fail. `TestAHookThatMovesItsVersionAwayAndWorksOnRunsOnce` failed under the fix that was undone.
+**Tests.** `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` and `TestAHookThatMovesItsVersionAwayAndWorksOnRunsOnce`.

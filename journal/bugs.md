@@ -428,7 +428,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [appended-file-is-rebought-whole](bug-appended-file-is-rebought-whole.md): One appended byte cost a whole file
 - [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
 - [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
-- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback (narrowed, and open) (open, at least in part)
+- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
 - [bad-journal-blames-honest-fleet](bug-bad-journal-blames-honest-fleet.md): After a flipped read and a damaged journal, a peer said that too many lie
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
@@ -656,7 +656,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
 - [recut-publishes-failed-object](bug-recut-publishes-failed-object.md): An object that had failed its MD5 was published, once it fitted in one piece
 - [redirected-folder-called-lagging](bug-redirected-folder-called-lagging.md): A folder on another server was taken for a lagging mirror
-- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index (open)
+- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index
 - [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
 - [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
 - [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch

@@ -43,8 +43,7 @@ func TestAnAgentThatHasLostItsClaimFailsAndPrunesNothing(t *testing.T) {
 		t.Fatalf("it has not noticed:\n%s", p.output())
 	}
 	check(t, os.WriteFile(resume, nil, 0o600))
-	p.await(t, "could not remove an old version", 1)
-	p.await(t, "the hook failed", 2)
+	p.await(t, "the hook failed", 2) // the turn at pruning comes between the two runs
 	if _, err := os.Stat(strings.TrimSpace(first)); err != nil || k.read("runs") != first {
 		t.Errorf("the first version: %v; the hook has run for %q", err, k.read("runs"))
 	}

@@ -15,7 +15,7 @@ func (a *agent) lookAfterCurrent(ctx context.Context) {
 	last, wasGone, hookOwed := a.versions.current(), false, a.Hook != ""
 	var top disk.Info
 	look := func() {
-		if err := a.versions.followRollback(); err != nil {
+		if err := a.versions.follow(); err != nil {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
 		}
 		top = a.versions.noteAccess(top)
@@ -32,18 +32,13 @@ func (a *agent) lookAfterCurrent(ctx context.Context) {
 		isGone := gone(filepath.Join(a.versions.dir, Current))
 		if v := cmp.Or(a.versions.chosen(), last); isGone && wasGone && a.mayShow(ctx, v) { // twice, since ln -sfn takes the name away for a moment
 			a.putBack(v)
-		} else if hookOwed && a.stalled.Load() && a.versions.meant(current) && !a.worksOn(current) { // or else it would hold up the next version's
+		} else if hookOwed && a.stalled.Load() && current != (version{}) && a.versions.rejected() == (version{}) && !a.worksOn(current) { // or else it would hold up the next version's
 			if hookOwed = false; !a.hook.handOn(ctx, current) && a.mayShow(ctx, current) {
 				poke(a.hook.due)
 			}
 		}
 		wasGone = isGone
 	}
-}
-
-// meant reports whether Current leads to a version by the agent's choice, as far as that is known, and not by a rollback.
-func (s *versions) meant(current version) bool {
-	return current != (version{}) && cmp.Or(s.chosen(), current) == current
 }
 
 // worksOn reports whether a job is checking or repairing a version, and so will see to it.
@@ -71,7 +66,15 @@ func (a *agent) putBack(v version) {
 		return
 	}
 	a.Log.Warn("the link to the version in use has been removed, and is put back", "link", Current)
-	if err := s.point(v, likeness{}); err != nil {
+	r, err := s.record()
+	if r.Chosen.version() != v {
+		digest, _ := digestNote.Read(s.path(v))
+		r.Chosen = choice{Version: v.String(), Content: contentID{Digest: string(digest)}}
+	}
+	if err == nil {
+		err = s.showLocked(r.Chosen)
+	}
+	if err != nil {
 		a.Log.Warn("could not put back the link", "err", err)
 	}
 }

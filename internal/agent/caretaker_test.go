@@ -31,7 +31,7 @@ func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
 			v := versionOf(serial, j)
 			st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})
 			must(err)
-			must(errors.Join(st.Publish(), st.Close(), s.setCurrent(v, likeness{})))
+			must(errors.Join(st.Publish(), st.Close(), s.show(choiceOf(v))))
 			return v
 		}
 		older, chosen := release(1, "a"), release(2, "b")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/replica"
 	"mete/internal/seal"
@@ -155,6 +156,48 @@ func (h *hook) survey(v version) (work, error) {
 		}
 	}
 	return found, nil
+}
+
+// A givenFolder is the folder that a run of the command was given, whatever becomes of its name.
+type givenFolder struct {
+	root  *os.Root // nil for a single file, whose indexes lie beside it
+	path  string
+	files int // the dataset's files and links
+}
+
+func (h *hook) openGiven(v version) givenFolder {
+	g := givenFolder{path: h.versions.path(v)}
+	if outline, err := depot.ReadOutline(g.path); err == nil {
+		names, _ := outline.Names(func(f dataset.File) bool { return !f.Seal && !f.Mode.IsDir() })
+		g.files = len(names)
+		g.root, _ = os.OpenRoot(g.path)
+	}
+	return g
+}
+
+func (g givenFolder) close() {
+	if g.root != nil {
+		g.root.Close()
+	}
+}
+
+// lostWork reports whether the folder has been taken away, and may have held files of the command's. Nobody can tell who
+// took it. A folder that was only moved can still be read, and has lost nothing if it holds only the dataset.
+func (g givenFolder) lostWork() bool {
+	if g.root == nil {
+		return false
+	}
+	was, err := g.root.Stat(".")
+	if now, missing := os.Stat(g.path); err == nil && missing == nil && os.SameFile(was, now) {
+		return false
+	}
+	found := 0
+	return fs.WalkDir(g.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && name != seal.TreeName {
+			found++
+		}
+		return err
+	}) != nil || found != g.files
 }
 
 // last returns the work on record, or none.

@@ -20,7 +20,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 		all = slices.Concat(all[at:at+1], all[:at], all[at+1:])
 	}
 	for _, other := range all {
-		if other == v || a.hook.hasExpired(other) {
+		if other == v {
 			continue
 		}
 		path := a.versions.path(other)

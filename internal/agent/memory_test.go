@@ -55,7 +55,7 @@ func TestAnAgentKeepsNoPastNightInMemory(t *testing.T) {
 	const nights = 4
 	started, switched := make(chan weak.Pointer[node.Node], 100), make(chan struct{}, 100)
 	defer background(t.Context(), func(ctx context.Context) {
-		err := Run(ctx, Config{Host: mesh.NewHost, Dir: filepath.Join(dir, "out"), Every: 20 * time.Millisecond, Keep: 2, Log: slog.New(slog.DiscardHandler),
+		err := Run(ctx, Config{Host: mesh.NewHost, Dir: filepath.Join(dir, "out"), Every: 20 * time.Millisecond, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler),
 			Load: func(context.Context) (node.Config, resolve.Terms, error) {
 				return peer, resolve.Terms{ChunkSize: 1000, Declaration: job.Declaration{Risk: 1e-9}}, nil
 			},

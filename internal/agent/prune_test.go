@@ -2,17 +2,37 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
-	"mete/internal/dataset"
-	"mete/internal/depot"
-	"mete/internal/job"
 	"mete/internal/state"
-	"mete/internal/store"
 )
+
+func choiceOf(v version) choice {
+	return choice{Version: v.String(), Content: contentID{Digest: v.data}}
+}
+
+func pruner(s *versions, keep int) *target {
+	return &target{agent: &agent{Config: Config{Keep: Keep{Count: keep}, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}}
+}
+
+// showEmpty makes a version that has no files, and switches to it.
+func showEmpty(t *testing.T, s *versions, serial int) version {
+	t.Helper()
+	v := version{serial, fmt.Sprintf("%012x", serial), "01234567"}
+	err := os.MkdirAll(s.path(v), 0o755)
+	lock, locking := state.Lock(nil, s.path(v)) // which makes its state folder
+	if err := errors.Join(err, locking, s.show(choiceOf(v))); err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
+	return v
+}
 
 func TestTheLatestPruningDecidesOnASlowHooksVersion(t *testing.T) {
 	for switches, kept := range map[string]bool{"abc": false, "abca": true, "abcad": true, "abcade": false} {
@@ -22,60 +42,73 @@ func TestTheLatestPruningDecidesOnASlowHooksVersion(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer s.close()
-			a := &agent{Config: Config{Keep: 2, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}
+			a := pruner(s, 2)
 			var hooked version
 			for i, release := range switches {
-				v := version{int(release-'a') + 1, strings.Repeat(string(release), 12), "01234567"}
-				err := os.MkdirAll(s.path(v), 0o755)
-				lock, locking := state.Lock(nil, s.path(v)) // which makes its state folder
-				if err := errors.Join(err, locking, s.setCurrent(v, likeness{})); err != nil {
-					t.Fatal(err)
-				}
-				lock.Close()
-				if a.prune(t.Context(), v, true, store.Policy{}); i == 0 {
-					hooked = a.hook.pinCurrent()
+				a.working = showEmpty(t, s, int(release-'a')+1)
+				if a.prune(t.Context(), true); i == 0 {
+					hooked = a.hook.enterCurrent()
 				}
 			}
-			if a.hook.unpin(); gone(s.path(hooked)) == kept || a.hook.hasExpired(hooked) == kept {
-				t.Errorf("it should be kept: %t, but is gone: %t, and has expired: %t", kept, gone(s.path(hooked)), a.hook.hasExpired(hooked))
+			if gone(s.path(hooked)) {
+				t.Fatal("it was pruned under the hook")
+			}
+			a.hook.running = version{}
+			if a.pruneSpared(t.Context()); gone(s.path(hooked)) == kept {
+				t.Errorf("it should be kept: %t, but is gone: %t", kept, gone(s.path(hooked)))
 			}
 		})
 	}
 }
 
-func TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned(t *testing.T) {
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
+func TestAHoldThatRacesWithPruningKeepsItsVersion(t *testing.T) {
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, begun := range []bool{false, true} {
-		s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
-		must(err)
-		defer s.close()
-		j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "db", Version: "1"}}})
-		must(err)
-		kept, working := versionOf(1, j), versionOf(3, j)
-		for _, v := range []version{kept, working} {
-			st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})
-			must(err)
-			must(errors.Join(st.Publish(), st.Close()))
-		}
-		s.note(kept, version{}, likeness{})
-		h, shown := &hook{versions: s, pinned: kept, log: slog.Default()}, version{}
-		choose := func(now bool) {
-			if now {
-				shown, err = s.finish(t.Context(), working, version{}, s.digest(t.Context(), kept), store.Policy{}, h)
-				must(err)
+	defer s.close()
+	a := pruner(s, 1)
+	showEmpty(t, s, 1)
+	var jobs sync.WaitGroup
+	var over atomic.Bool
+	for range 3 {
+		jobs.Go(func() {
+			for !over.Load() {
+				hold, err := TakeHold(t.Context(), s.dir, Current)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				for range 20 {
+					if gone(hold.Path) {
+						t.Errorf("%s was pruned under a hold", hold.Path)
+					}
+				}
+				hold.Release()
 			}
-		}
-		h.deferPruning(kept, func() {
-			choose(begun)
-			must(s.remove(t.Context(), kept, store.Policy{}))
 		})
-		choose(!begun)
-		if h.unpin(); gone(s.path(shown)) || (shown == working) != begun {
-			t.Errorf("pruning had begun: %t; it chose %s, which is gone: %t", begun, shown, gone(s.path(shown)))
+	}
+	for serial := 2; serial < 40 && !t.Failed(); serial++ {
+		a.working = showEmpty(t, s, serial)
+		a.prune(t.Context(), true)
+	}
+	over.Store(true)
+	jobs.Wait()
+	if a.pruneSpared(t.Context()); len(a.spared) > 0 {
+		t.Errorf("with no holds it still keeps %v", a.spared)
+	}
+}
+
+func TestTheFormsOfKeep(t *testing.T) {
+	for text, want := range map[string]Keep{
+		"3": {3, 0}, "3,14d": {3, 14 * day}, "2w, 5": {5, 14 * day}, "1h30m": {1, 90 * time.Minute}, "1,1.5d": {1, 36 * time.Hour},
+		"": {}, "0": {}, "-1": {}, "0,1d": {}, "3,": {}, "3,14": {}, "1d,2d": {}, "3,0d": {}, "3,-1d": {}, "1h2d": {}, "d": {}, "200000d": {},
+	} {
+		var got, again Keep
+		if err := got.Set(text); got != want || (err != nil) != (want == Keep{}) {
+			t.Errorf("%q gives %v (%v)", text, got, err)
+		} else if err == nil && (again.Set(got.String()) != nil || again != got) {
+			t.Errorf("%q is printed as %q", text, got.String())
 		}
 	}
 }

@@ -59,7 +59,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 	host, err := mesh.NewHost(peer.Network)
 	must(err)
 	a := &agent{host: host, notifier: newNotifier(host), stopHold: func() {}, stopSync: func() {}}
-	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
+	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
 		Load: func(context.Context) (node.Config, resolve.Terms, error) {
 			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
 		}}

@@ -75,7 +75,7 @@ func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T)
 			t.Fatal(err)
 		}
 	}
-	if err := s.setCurrent(inUse, likeness{}); err != nil {
+	if err := s.show(choiceOf(inUse)); err != nil {
 		t.Fatal(err)
 	}
 	for _, inherited := range []bool{false, true} {
@@ -83,7 +83,7 @@ func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T)
 		if inherited {
 			want = []version{unswitched, old}
 		}
-		if expired, err := s.expired(t.Context(), 1, working, inherited); err != nil || !slices.Equal(expired, want) {
+		if expired, err := s.surplus(t.Context(), 1, working, inherited); err != nil || !slices.Equal(expired, want) {
 			t.Errorf("with inherited %t, it prunes %v (%v)", inherited, expired, err)
 		}
 	}
@@ -96,7 +96,7 @@ func TestTheVersionOfAnEarlierAgentsHookIsNotPruned(t *testing.T) {
 	}
 	defer s.close()
 	hooked, inUse := version{1, "aaaaaaaaaaaa", "01234567"}, version{2, "bbbbbbbbbbbb", "01234567"}
-	if err := errors.Join(os.MkdirAll(s.path(hooked), 0o755), os.MkdirAll(s.path(inUse), 0o755), s.setCurrent(inUse, likeness{})); err != nil {
+	if err := errors.Join(os.MkdirAll(s.path(hooked), 0o755), os.MkdirAll(s.path(inUse), 0o755), s.show(choiceOf(inUse))); err != nil {
 		t.Fatal(err)
 	}
 	endHook := background(t.Context(), func(ctx context.Context) {
@@ -105,14 +105,15 @@ func TestTheVersionOfAnEarlierAgentsHookIsNotPruned(t *testing.T) {
 	for gone(filepath.Join(s.path(hooked), "begun")) {
 		time.Sleep(10 * time.Millisecond)
 	}
-	a := &agent{Config: Config{Keep: 1, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}
-	if a.prune(t.Context(), inUse, true, store.Policy{}); gone(s.path(hooked)) {
+	a := pruner(s, 1)
+	a.working = inUse
+	if a.prune(t.Context(), true); gone(s.path(hooked)) {
 		t.Error("it was pruned under the hook")
 	}
 	for endHook(); s.hookIsIn(hooked); {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if a.prune(t.Context(), inUse, true, store.Policy{}); !gone(s.path(hooked)) {
+	if a.prune(t.Context(), true); !gone(s.path(hooked)) {
 		t.Error("it outlasts the hook")
 	}
 }

@@ -46,7 +46,7 @@ func abandonable(ctx context.Context, grace time.Duration, work func() error) er
 }
 
 // slowToStop are the commands that may need over stopLimit after a signal, to save reads or to end processes. They set their own limits.
-var slowToStop = []string{"agent", "demo", "get", "stage", "stage-peer"}
+var slowToStop = []string{"agent", "demo", "get", "run", "stage", "stage-peer"}
 
 // boundStops has every other command, at or below cmd, abandoned stopLimit after a signal.
 func boundStops(cmd *cobra.Command) {

@@ -54,6 +54,7 @@ variable is ignored with a warning, or in silence if Kubernetes set it.`,
 var homonyms = map[string][]string{
 	"demo":   {"seed", "web"},
 	"fleet":  {"followers", "secret"},
+	"run":    {"release"},
 	"seal":   {"out"},
 	"status": {"timeout"},
 	"vault":  {"listen", "seal", "seed"},

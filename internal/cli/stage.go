@@ -175,12 +175,6 @@ func stagedCommand(ctx context.Context, words []string) (func() error, error) {
 			return err
 		}
 		defer context.AfterFunc(ctx, func() { cmd.Process.Signal(syscall.SIGTERM) })()
-		err := cmd.Wait()
-		if status := cmd.ProcessState.ExitCode(); status > 0 {
-			return relayedStatus(status)
-		} else if how, ok := cmd.ProcessState.Sys().(syscall.WaitStatus); ok && how.Signaled() {
-			return relayedStatus(128 + how.Signal()) // as a shell has it
-		}
-		return err
+		return relayStatus(cmd, cmd.Wait())
 	}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/agent"
 	"mete/internal/source"
 )
 
@@ -35,7 +36,7 @@ func variables(environ []string) map[string]string {
 	for _, entry := range environ {
 		name, value, _ := strings.Cut(entry, "=")
 		link := serviceLink.FindStringIndex(entry)
-		if ours.MatchString(name) && value != "" && (link == nil || link[0] > len(name)) {
+		if ours.MatchString(name) && !slices.Contains(agent.Variables, name) && value != "" && (link == nil || link[0] > len(name)) {
 			found[name] = value
 		}
 	}

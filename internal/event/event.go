@@ -20,6 +20,7 @@ const (
 	Done      Kind = "done"      // the copy is complete and in place: Digest, Job, Reads and the counts of bytes
 	Switched  Kind = "switched"  // an agent has made the version at Path current
 	Postponed Kind = "postponed" // an agent has put off a sync: Reason
+	Pinned    Kind = "pinned"    // somebody else has pointed an agent's link at Path, and the agent leaves it there: Reason
 	Cost      Kind = "cost"      // what was taken since the last such event: ReadBytes, Reads, Requests, MovedBytes
 )
 

@@ -91,12 +91,14 @@ func TestAnAgentKeepsTheReleasesThatWereLastInUse(t *testing.T) {
 			k.release("C")
 		}, "AC", 2},
 		"a stop just before a switch": {func(k keeper) {
-			note := state.Shown.In(state.Dir(filepath.Join(k.Out, "versions")))
+			note := k.recordNote()
 			before, _ := os.ReadFile(note)
 			k.release("B")
 			k.Stop()
 			k.turnTo("A")
 			k.Must(os.WriteFile(note, before, 0o600))
+			folders, _ := k.kept()
+			k.Must(os.Remove(state.Name("note-use").In(state.Dir(folders[1]))))
 			k.Vault.Put("db", []byte("C"))
 			k.Agent(k.flags...).Await(switchedEvent)
 		}, "AC", 2},
@@ -117,8 +119,8 @@ func TestAnAgentKeepsTheReleasesThatWereLastInUse(t *testing.T) {
 }
 
 func TestVersionsThatAnOldRecordLacksCountAsShown(t *testing.T) {
-	runKeeper(t, nil, func(k keeper) {
-		note := state.Shown.In(state.Dir(filepath.Join(k.Out, "versions")))
+	runKeeper(t, []string{"--keep", "3"}, func(k keeper) {
+		note := k.recordNote()
 		old, err := os.ReadFile(note)
 		k.Must(err)
 		k.release("BC")

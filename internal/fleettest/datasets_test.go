@@ -150,7 +150,7 @@ func TestMistakesInDatasetsAreRefusedBeforeAnyBegins(t *testing.T) {
 			table("b", out+"/b") + `fault = "crash"`:  "not a flag",
 			table("b", out+"/b") + `hours = "late"`:   `dataset.b.*22:00-06:00`,
 			table("b", out+"/b") + `faults = "maybe"`: "dataset b: .*--faults",
-			table("b", out+"/b") + `keep = 0`:         "dataset b: .*--keep",
+			table("b", out+"/b") + `keep = 0`:         "dataset.b.: .*--keep",
 			"[dataset.b]\nout = 'b'":                  `"url" is needed`,
 		} {
 			p := f.start("p0", []string{"agent", "--nice", "0", "--config", f.WriteFile("bad.toml", []byte(table("a", out+"/a")+second))})

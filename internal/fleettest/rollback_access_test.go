@@ -77,7 +77,7 @@ func TestAnOldLinkThatIsMovedIntoPlaceIsARollback(t *testing.T) {
 		k.release("B")
 		k.again(func() {
 			k.Must(os.Rename(k.link()+".good", k.link()))
-			for _, name := range []state.Name{state.Shown, state.LockFile} { // as a container's entry point might
+			for _, name := range []state.Name{"note-current", state.LockFile} { // as a container's entry point might
 				k.Must(os.Chown(name.In(state.Dir(filepath.Join(k.Out, "versions"))), os.Geteuid(), -1))
 			}
 		})

@@ -1,7 +1,6 @@
 package fleettest
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,20 +24,5 @@ func TestAFileStaysClosedThoughItsVersionIsDeletedBeforeTheRollbackIsSeen(t *tes
 			broken = fmt.Errorf("it has mode %v", k.modeOf("db"))
 		}
 		knownbug.Expect(k.T, "deleted-version-loses-chmod", broken)
-	})
-}
-
-// rsync passes over the files that are unchanged, so all that it brings back of such a backup is the link.
-func TestABackupThatIsRestoredInPlaceIsNoRollback(t *testing.T) {
-	runKeeper(t, nil, func(k keeper) {
-		backup := filepath.Join(k.Dir, "backup")
-		target, err := os.Readlink(k.link())
-		k.Must(errors.Join(err, os.Symlink(target, backup)))
-		k.release("B")
-		var broken error
-		if k.again(func() { k.Must(os.Rename(backup, k.link())) }); k.shown() != "B" {
-			broken = fmt.Errorf("it shows %q", k.shown())
-		}
-		knownbug.Expect(k.T, "backup-passes-for-rollback", broken)
 	})
 }

@@ -13,7 +13,12 @@ import (
 	"mete/internal/state"
 )
 
-const turnedEvent = `"event":"failed".*does not lead to the latest version`
+const turnedEvent = `"event":"pinned".*does not lead to the latest version`
+
+// recordNote is where an agent records its link.
+func (k keeper) recordNote() string {
+	return state.Name("note-current").In(state.Dir(filepath.Join(k.Out, "versions")))
+}
 
 // deleteRelease removes the newest folder of a release and its state, and waits until the agent has fetched it again.
 func (k keeper) deleteRelease(release string) {
@@ -109,7 +114,7 @@ func TestWithNoHistoryTheLinksAgeTellsARollbackFromAStopBeforeTheSwitch(t *testi
 				link, err := os.Lstat(k.link())
 				k.Must(err)
 				k.Must(os.Chtimes(state.Digest.In(state.Dir(folders[1])), time.Time{}, link.ModTime().Add(sinceLink)))
-				k.Must(os.Remove(state.Shown.In(state.Dir(filepath.Join(k.Out, "versions")))))
+				k.Must(os.Remove(k.recordNote()))
 				if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != want {
 					k.Errorf("it shows %q", k.shown())
 				}
@@ -211,20 +216,73 @@ func TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted(t *testi
 	})
 }
 
-func TestAnUnpackedBackupWithNoHistoryIsNoRollback(t *testing.T) {
-	if dir, _ := disk.OS.Stat(t.TempDir()); dir.Born == 0 {
-		t.Skip("this disk does not say when a file was made")
+func TestARestoredBackupPinsTheLinkOnlyIfItLacksTheRecord(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		exclude string
+		running bool
+		want    string
+	}{
+		"over a stopped agent": {"nothing", false, "B"},
+		"over a running agent": {"nothing", true, "B"},
+		"with no record":       {"note-current", false, "A"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				backup := filepath.Join(k.Dir, "backup.tar")
+				k.again(func() {
+					k.Must(exec.Command("tar", "-cf", backup, "--exclude", c.exclude, "--exclude", "lock", "-C", k.Out, ".").Run())
+				})
+				k.release("B")
+				restore := func(names ...string) {
+					k.Must(exec.Command("tar", append([]string{"-xf", backup, "-C", k.Out}, names...)...).Run())
+				}
+				if c.running { // the link comes back well before the record
+					restore("./current")
+					k.Await(turnedEvent)
+					restore()
+					k.AwaitCount(switchedEvent, 3)
+				} else {
+					k.again(func() { restore() })
+				}
+				if pinned := k.Count(turnedEvent) > 0; k.shown() != c.want || c.want == "A" && !pinned {
+					k.Errorf("it shows %q, and says that it is pinned: %t", k.shown(), pinned)
+				}
+				if k.release("C"); k.shown() != "C" {
+					k.Errorf("it shows %q after the next release", k.shown())
+				}
+			})
+		})
 	}
-	runKeeper(t, nil, func(k keeper) {
-		backup := filepath.Join(k.Dir, "backup.tar")
-		k.Stop()
-		k.Must(exec.Command("tar", "-cf", backup, "--exclude", filepath.Base(state.Shown.In(k.Out)), "-C", k.Out, ".").Run())
-		k.Agent(k.flags...).Await(switchedEvent)
-		k.release("B")
-		k.Stop()
-		k.Must(exec.Command("tar", "-xf", backup, "-C", k.Out).Run())
-		if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != "B" {
-			k.Errorf("it shows %q", k.shown())
+}
+
+func TestARollbackThatWasNotedByReleaseA45b5564Stands(t *testing.T) {
+	type release struct{ Digest string }
+	type history struct {
+		Shown   []string
+		Chosen  string
+		Release release
+	}
+	runKeeper(t, []string{"--keep", "3"}, func(k keeper) {
+		k.release("BC")
+		folders, _ := k.kept()
+		a, b, c := filepath.Base(folders[0]), filepath.Base(folders[1]), filepath.Base(folders[2])
+		digest, err := state.Bytes(state.Digest).Read(folders[2])
+		k.Must(err)
+		k.again(func() {
+			k.turnTo("A")
+			k.Must(os.Remove(k.recordNote()))
+			for _, folder := range folders {
+				k.Must(os.Remove(state.Name("note-use").In(state.Dir(folder))))
+			}
+			k.Must(state.Gob[history](state.Shown).Write(filepath.Join(k.Out, "versions"), history{[]string{a, c, b}, c, release{string(digest)}}))
+		})
+		if k.shown() != "A" {
+			k.Fatal("the rollback was undone")
+		}
+		k.release("D")
+		if _, releases := k.kept(); releases != "ACD" {
+			k.Errorf("it keeps %s", releases)
 		}
 	})
 }

@@ -1,60 +1,18 @@
 package agent
 
 import (
-	"cmp"
 	"context"
-	"io/fs"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
-	"mete/internal/job"
 	"mete/internal/replica"
-	"mete/internal/resolve"
 	"mete/internal/state"
 	"mete/internal/store"
 )
 
 // This file tells whether two versions hold the same release.
-
-// A likeness sums up what a release shows.
-type likeness struct {
-	Digest string
-	// The sums cover what the digest does not. Two can be compared only if they were learnt in the same way.
-	Sealed, Listed bool
-	Links, Folders uint64
-	Modes          uint64 // of the files; 0 if the source gives none
-}
-
-func likenessOf(digest string, j *job.Job, l resolve.Listing) likeness {
-	r := likeness{Digest: digest, Sealed: len(j.SealPages) > 0, Listed: !l.Manifest}
-	for _, f := range j.Files {
-		switch mode := cmp.Or(f.Mode, l.Modes[f.Name]); {
-		case f.Seal, mode == 0:
-		case mode.IsDir():
-			r.Folders += sumOf(f.Name, mode)
-		case mode.IsRegular():
-			r.Modes += sumOf(f.Name, mode)
-		default:
-			r.Links += xxh3.HashStringSeed(f.Link.String(), sumOf(f.Name, 0))
-		}
-	}
-	return r
-}
-
-func sumOf(name string, mode fs.FileMode) uint64 { return xxh3.HashStringSeed(name, uint64(mode)) }
-
-// contradicts reports whether two releases with the same bytes are known to differ.
-func (a likeness) contradicts(b likeness) bool {
-	if a.Modes != 0 && b.Modes != 0 && a.Modes != b.Modes && a.Sealed == b.Sealed {
-		return true
-	}
-	sameWay := a.Sealed == b.Sealed && a.Listed == b.Listed && (a.Modes == 0) == (b.Modes == 0)
-	return sameWay && (a.Sealed || a.Listed) && a != b
-}
 
 // sameRelease reports whether two finished versions count as one for --keep. They do if they hold the same data,
 // or differ only in what a seal has told of one of them: modes, links and hidden files.
@@ -63,11 +21,6 @@ func (s *versions) sameRelease(ctx context.Context, a, b version) bool {
 		return alike
 	}
 	return s.sealApart(a, b)
-}
-
-// holdsRelease is sameRelease for a job that is just done, with this digest. Noting that now would make working count as shown.
-func (s *versions) holdsRelease(ctx context.Context, v, working version, digest string) bool {
-	return s.digest(ctx, v) == digest && (s.sameEntries(v, working, false) || s.sealApart(v, working))
 }
 
 // sealApart reports whether two versions differ only in what a seal has told of one of them.

@@ -1,0 +1,221 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// This file moves Current, and records each move.
+//
+// The agent writes down where it will point the link before it does so. A link that leads anywhere else has been
+// moved by somebody else, and is pinned: the agent leaves it alone until other content comes. No file's time is consulted.
+
+// A choice is a version that the agent has decided to show.
+type choice struct {
+	Version string
+	Content contentID
+	Reads   int64 // the chunks that its sync took from the vault
+}
+
+func (c choice) version() version { return versionNamed(c.Version) }
+
+// A record says where the agent has pointed Current.
+type record struct {
+	Chosen choice // the latest choice. If Current leads elsewhere, the operator has rejected this one
+	Next   choice // is set only while the link is being replaced
+	Last   string // the version that Current led to when the agent last looked, whoever put it there
+}
+
+var currentNote = state.Gob[record]("note-current")
+
+// A use is kept with each version that Current has led to.
+type use struct {
+	Turn int       // counts the moves of Current, so the version that was shown last has the highest
+	Left time.Time // zero until Current has left the version
+}
+
+var useNote = state.Gob[use]("note-use")
+
+// record reads the record from the disk each time, since a restored backup replaces it together with the link.
+func (s *versions) record() (record, error) {
+	r, err := currentNote.Read(s.locked())
+	if last := s.recorded.Load(); disk.Missing(err) {
+		r, err = *cmp.Or(last, &r), nil
+	}
+	if s.leadsTo(r.Next.version()) {
+		r.Chosen = r.Next
+	}
+	r.Next = choice{}
+	return r, err
+}
+
+// write replaces the record. If the disk is too full for that, only this process knows the record, as a stale one would pin the link.
+func (s *versions) write(r record) {
+	if s.recorded.Store(&r); currentNote.Write(s.locked(), r) != nil {
+		_ = currentNote.Remove(s.locked())
+	}
+}
+
+// chosen is the version that the agent last meant Current to lead to, or the zero version.
+func (s *versions) chosen() version {
+	r, _ := s.record()
+	return r.Chosen.version()
+}
+
+// lastShown is where Current led when the agent last looked, or the zero version.
+func (s *versions) lastShown() version {
+	r, _ := s.record()
+	return versionNamed(r.Last)
+}
+
+func (s *versions) link() string { return filepath.Join(s.dir, Current) }
+
+// current is the version in use, or the zero version.
+func (s *versions) current() version {
+	target, _ := os.Readlink(s.link())
+	return versionNamed(filepath.Base(target))
+}
+
+// leadsTo reports whether Current leads to the folder of v itself, and not to a copy that has the same name.
+func (s *versions) leadsTo(v version) bool {
+	return v != (version{}) && realPath(s.link(), maxLinks) == realPath(s.path(v), maxLinks)
+}
+
+// pinned reports whether somebody else has moved Current.
+func (s *versions) pinned(r record) bool {
+	return r.Chosen.Version != "" && !gone(s.link()) && !s.leadsTo(r.Chosen.version())
+}
+
+// rejected is the chosen version if Current is pinned elsewhere, and otherwise the zero version.
+func (s *versions) rejected() version {
+	if r, _ := s.record(); s.pinned(r) {
+		return r.Chosen.version()
+	}
+	return version{}
+}
+
+// staysPinned reports whether Current is pinned, and a release is the very one that the operator has turned away from.
+func (s *versions) staysPinned(r record, c contentID) bool {
+	return s.pinned(r) && !r.Chosen.Content.differs(c)
+}
+
+// checkCurrent refuses to replace anything but a link to a version, or any link where the agent has had its own.
+func (s *versions) checkCurrent() error {
+	if info, err := os.Lstat(s.link()); err == nil && s.current() == (version{}) && (info.Mode().Type() != os.ModeSymlink || !s.hasHadLink()) {
+		return fmt.Errorf("won't replace %s, because mete did not put it there; move it away, or choose another --out", s.link())
+	}
+	return nil
+}
+
+// follow takes note of a move of Current that somebody else has made, or that a kill kept the agent from noting.
+func (s *versions) follow() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.followLocked()
+	return err
+}
+
+func (s *versions) followLocked() (record, error) {
+	r, err := s.record()
+	current := s.current()
+	if err != nil || current.String() == r.Last || gone(s.path(current)) || s.check() != nil {
+		return r, err
+	} else if err := s.closeAsLast(current); err != nil {
+		return r, err
+	}
+	return s.noteMove(r, current), nil
+}
+
+// noteMove records that Current has come to v. A note that cannot be written only makes pruning less exact.
+func (s *versions) noteMove(r record, v version) record {
+	all, _ := s.list()
+	turn := 0
+	for other, u := range s.uses(all) {
+		if turn = max(turn, u.Turn); other != v && u.Left.IsZero() {
+			_ = useNote.Write(s.path(other), use{u.Turn, time.Now()})
+		}
+	}
+	_ = useNote.Write(s.path(v), use{Turn: turn + 1})
+	s.appendHistory(v, r.Chosen)
+	r.Last = v.String()
+	s.write(r)
+	return r
+}
+
+// uses returns the use of each version that Current has led to.
+func (s *versions) uses(all []version) map[version]use {
+	uses := map[version]use{}
+	for _, v := range all {
+		if u, err := useNote.Read(s.path(v)); err == nil {
+			uses[v] = u
+		}
+	}
+	return uses
+}
+
+// byLastUse sorts versions, which come newest first, by when Current last led to them. Those that it never led to come last.
+func byLastUse(all []version, uses map[version]use) []version {
+	return slices.SortedStableFunc(slices.Values(all), func(a, b version) int { return uses[b].Turn - uses[a].Turn })
+}
+
+// errPinned says that a version has been chosen, but that Current stays where somebody else has pointed it.
+var errPinned = errors.New(Current + " is pinned")
+
+// show points Current at a version, atomically and durably, or returns errPinned.
+func (s *versions) show(c choice) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.showLocked(c)
+}
+
+func (s *versions) showLocked(c choice) error {
+	if err := s.checkCurrent(); err != nil {
+		return err
+	}
+	r, err := s.followLocked()
+	if err != nil {
+		return err
+	} else if s.staysPinned(r, c.Content) {
+		r.Chosen = c
+		s.write(r)
+		return errPinned
+	}
+	v := c.version()
+	if err := cmp.Or(s.closeAsLast(v), s.closeAsElsewhere(v)); err != nil {
+		return err
+	}
+	r.Next = c
+	s.write(r)
+	if err := s.replaceLink(Current, filepath.Join(versionsDir, c.Version)); err != nil {
+		return err
+	}
+	if r.Chosen, r.Next = c, (choice{}); r.Last != c.Version {
+		s.noteMove(r, v)
+	} else {
+		s.write(r)
+	}
+	return nil
+}
+
+// replaceLink makes or replaces a link in the agent's folder, atomically and durably.
+func (s *versions) replaceLink(name, target string) error {
+	dir := filepath.Dir(s.pin.Name) // where the versions were made, though a link to the folder may have been turned this moment
+	link, next := filepath.Join(dir, name), filepath.Join(dir, nextLink)
+	fenced := state.Fenced(s.pin.Name)
+	_ = fenced.Remove(next) // a kill may have left one
+	if err := fenced.Symlink(target, next); err != nil {
+		return err
+	}
+	if err := fenced.Rename(next, link); err != nil {
+		return err
+	}
+	return disk.OS.SyncDir(filepath.Dir(link))
+}
