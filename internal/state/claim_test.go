@@ -17,7 +17,7 @@ func claimFrom(t *testing.T, machine, out string) (*heldLock, error) {
 	if err = errors.Join(err, s.Create()); err != nil {
 		t.Fatal(err)
 	}
-	file, err := s.FS.Lock(s.Path(LockFile))
+	file, err := s.takeLock()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,9 @@ func lockAround(path string) *heldLock {
 	if l != nil || end < 0 {
 		return l
 	}
+	if l := lockCovering(path[:end+len(dirSuffix)]); l != nil { // a long name cannot be read back from its state folder's
+		return l
+	}
 	dir, hidden := filepath.Split(path[:end])
 	return lockAround(dir + strings.TrimPrefix(hidden, "."))
 }

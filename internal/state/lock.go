@@ -41,7 +41,7 @@ func LockContext(ctx context.Context, fsys disk.FS, out string, log *slog.Logger
 	return lock, disk.Explain(err)
 }
 
-// heldLocks has this process's heldLock for each output, as Locate names it.
+// heldLocks has this process's heldLock for each output, as Locate names it, and for each such output's state folder.
 var heldLocks sync.Map
 
 type heldLock struct {
@@ -59,7 +59,7 @@ type heldLock struct {
 
 func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
 	s.FS = disk.Fenced(s.FS, nil) // an earlier claim may have been forfeited
-	file, err := s.FS.Lock(s.Path(LockFile))
+	file, err := s.takeLock()
 	if err != nil || !disk.Real(s.FS) { // simulated disks share their paths
 		return file, err
 	}
@@ -74,6 +74,7 @@ func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
 	}
 	l.withdraw = scratch.Offer(s.Dir)
 	heldLocks.Store(s.Out, l)
+	heldLocks.Store(s.Dir, l)
 	return l, nil
 }
 
@@ -88,6 +89,7 @@ func (l *heldLock) addClaim(ctx context.Context, self claimant, waiting func()) 
 
 func (l *heldLock) Close() error {
 	heldLocks.CompareAndDelete(l.Out, l)
+	heldLocks.CompareAndDelete(l.Dir, l)
 	return l.release()
 }
 
@@ -158,7 +160,8 @@ func (l *heldLock) check() error {
 }
 
 // InUse reports whether a process has an output's lock, whoever runs it. It makes nothing.
-func InUse(out string) bool { return LockFile.Locked(out) }
+// The process may be of an earlier release.
+func InUse(out string) bool { return LockFile.Locked(out) || lockFolder.Locked(out) }
 
 // Locked is InUse for any lock in an output's state folder.
 func (n Name) Locked(out string) bool {

@@ -15,7 +15,7 @@ func TestNothingIsSavedOrPublishedOnceTheLockIsLost(t *testing.T) {
 	defer lock.Close()
 	s, _ := at.open(j)
 	at.writeAll(s, j)
-	must(t, os.Remove(at.state("lock")))
+	must(t, os.Remove(at.state(string(state.LockFile))))
 	_, err = s.Sync()
 	refused(t, err, state.ErrLockLost.Error())
 	refused(t, s.Publish(), state.ErrLockLost.Error())
