@@ -136,9 +136,7 @@ func (s Folder) awaitLapse(ctx context.Context, claim Name, waiting func()) erro
 
 // AfterLapse calls shutOut if a claim on the output has lapsed since that last succeeded. The caller holds the lock.
 func (s Folder) AfterLapse(shutOut func() error) error {
-	if l := lockCovering(s.Out); l != nil { // an agent has one for all its versions
-		s = At(s.FS, l.Out)
-	}
+	s = s.Locked()
 	if _, lapsed, err := disk.Stat(s.FS, s.Path(Lapsed)); !lapsed {
 		return err
 	} else if err := shutOut(); err != nil {

@@ -128,6 +128,14 @@ func (s Folder) Claimed() bool {
 	return l != nil && l.claim != ""
 }
 
+// Locked returns the folder whose lock this process holds for the output. An agent has one for all its versions.
+func (s Folder) Locked() Folder {
+	if l := lockCovering(s.Out); l != nil {
+		return At(s.FS, l.Out)
+	}
+	return s
+}
+
 // lockCovering returns the lock that this process holds for an output, or nil.
 func lockCovering(out string) *heldLock {
 	if versions, ok := pinned.Load(filepath.Dir(out)); ok {

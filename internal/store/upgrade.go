@@ -65,3 +65,16 @@ func (h home) importOutgoing() error {
 	}
 	return h.keep(h.path(state.Outgoing), standsSuffix)
 }
+
+// GatherArchived completes any move of a job into the archive that was cut short, so that each job's record lies in one folder.
+// The caller holds the output's Lock.
+func GatherArchived(out string) error {
+	h, err := newHome(disk.OS, out)
+	if err == nil {
+		err = h.importOutgoing()
+	}
+	if err != nil {
+		return err
+	}
+	return h.finishArchiving()
+}
