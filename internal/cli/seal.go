@@ -87,6 +87,7 @@ unless --trust-mtime is given.`,
 	// for a vault that follows no links, or is meant to deny some. See journal/bug-denied-link-leaves-seal.md.
 	f.BoolVar(&s.skipDenied, "skip-denied-links", false, "with --from, leave out the files behind links that the vault denies, as one that follows no links does; a passing denial then loses them too")
 	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no sum twice: always, never, or auto, which is over plain HTTP from another machine")
+	f.StringSliceVar(&s.allow, "allow", nil, "waive the guards of these `kinds`, as for get; only mirror bears on a seal, which may then mix two releases")
 	s.cut.register(f)
 	s.vault.register(f)
 	return cmd

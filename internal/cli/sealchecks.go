@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/doubt"
 	"mete/internal/resolve"
 	"mete/internal/seal"
 	"mete/internal/source"
@@ -22,8 +23,11 @@ import (
 
 // checkListing is for a seal of the vault's listing alone.
 func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
-	if len(l.Lagging) > 0 {
-		return fmt.Errorf("%w, or seal a copy with --from", source.Lags(l.Lagging[0]))
+	allowed, err := doubt.Parse(s.allow)
+	if err != nil {
+		return usageError{err}
+	} else if err := source.CheckMirrors(l, func(string) bool { return !allowed.Has(doubt.Mirror) }, "seal a copy with --from"); err != nil {
+		return err
 	}
 	if i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.WebPage && f.Size > 0 }); i >= 0 {
 		return fmt.Errorf("the vault serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, seal a copy of it with --from", l.Files[i].Object)

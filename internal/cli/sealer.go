@@ -32,6 +32,7 @@ type sealer struct {
 	copyUnsafe, keepUnsafe bool
 	skipDenied             bool
 	readTwice              twiceFlag
+	allow                  []string
 
 	source  source.Source // nil with no URL
 	folder  *seal.Folder  // nil with no --from

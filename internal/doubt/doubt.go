@@ -34,7 +34,7 @@ var kinds = []description{
 	{Deletions, "to drop such files from the copy all the same", "drop files that the vault still serves, or denies, once they have left its index or --checksums"},
 	{Unmounted, "if those files are gone for good", "drop the files of a disk that is no longer mounted, or that a link no longer leads to"},
 	{WebPage, "if that is the data", "copy a file that looks like a maintenance page"},
-	{Mirror, "if the mirror is always filled first", "copy files that have no hash from a mirror that may be behind"},
+	{Mirror, "if no mirror or cache is ever behind the index", "copy files that have no hash from a mirror that may be behind"},
 	{HangUp, "if the server is meant to hang up on this name", "count it as a denial when a web server hangs up on a name that starts with a dot"},
 }
 

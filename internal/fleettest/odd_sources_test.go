@@ -114,7 +114,7 @@ func TestALinkToTheLatestTreeHidesNoLaggingMirror(t *testing.T) {
 			return to != ""
 		})
 		f.Peers[0].Start("get", "http://"+VaultHost+"/latest/", "--trust-mtime")
-		f.Peers[0].AwaitFailure("redirected to an older file")
+		f.Peers[0].AwaitFailure("redirected to a mirror")
 	})
 }
 

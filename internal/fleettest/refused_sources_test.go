@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"testing"
-	"time"
 
 	"mete/internal/knownbug"
 )
@@ -17,26 +16,6 @@ func refusalOf(run *Process, message string) error {
 	}
 	run.Await(message)
 	return errors.New(message)
-}
-
-func TestAMirrorMayBeFilledBeforeTheListedTree(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		s, data := newSite(f, asNginx), Chunks(2, "a")
-		s.put("a", data)
-		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-			switch r.URL.Path {
-			case "/vault/a":
-				http.Redirect(w, r, "/mirror/a", http.StatusFound)
-			case "/mirror/a":
-				s.serveFile(w, r, data, time.Unix(800_000_000, 0))
-			default:
-				return false
-			}
-			return true
-		})
-		run := s.start(f.Peers[0], "get", "--trust-mtime")
-		knownbug.Expect(f.T, "mirror-filled-first-is-refused", refusalOf(run, "redirected to an older file"))
-	})
 }
 
 func TestALinkToNothingMayBeTheMarker(t *testing.T) {

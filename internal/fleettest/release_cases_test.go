@@ -168,37 +168,6 @@ func TestWhatCannotBeReadBehindALinkIsNotLeftOut(t *testing.T) {
 	})
 }
 
-// withLaggingMirror redirects the one file to an older one of its size.
-func withLaggingMirror(f *Fleet, d dialect) *site {
-	s := newSite(f, d)
-	s.put("a", Chunks(2, "new"))
-	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-		switch r.URL.Path {
-		case "/vault/a":
-			http.Redirect(w, r, "/mirror/a", http.StatusFound)
-		case "/mirror/a":
-			s.serveFile(w, r, Chunks(2, "old"), time.Unix(800_000_000, 0))
-		default:
-			s.serve(w, r, vault)
-		}
-	})
-	return s
-}
-
-func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
-	t.Parallel()
-	for _, d := range []dialect{asNginx, asCaddy, asHTML} {
-		t.Run(string(d), func(t *testing.T) {
-			Run(t, 1, func(f *Fleet) {
-				s := withLaggingMirror(f, d)
-				s.start(f.Peers[0], "get", "--trust-mtime")
-				f.Peers[0].AwaitFailure("redirected to an older file")
-				s.start(f.Peers[0], "get", "--trust-mtime", "--allow", "mirror").AwaitExit(0)
-			})
-		})
-	}
-}
-
 func TestFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		p, data := f.Peers[0], filepath.Join(f.Dir, DataName)

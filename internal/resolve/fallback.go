@@ -142,12 +142,13 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	return nil
 }
 
-// checkLagging refuses a file that a mirror serves in an older version than the vault lists, unless a seal or a hash will judge its bytes.
-func (l *Listing) checkLagging(sums map[string]dataset.Checksum, t Terms) error {
-	for _, name := range l.lagging {
-		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.Allow.Has(doubt.Mirror) {
-			return doubt.Mirror.Refuse(fmt.Errorf("%w, or give its hash with --checksums", source.Lags(name)))
-		}
+// checkMirrors refuses a file that a mirror may serve in an older version than the vault lists, unless a seal or a hash will judge its bytes.
+func (l *Listing) checkMirrors(sums map[string]dataset.Checksum, t Terms) error {
+	if l.Seal != nil && t.usesSeal() || t.Allow.Has(doubt.Mirror) {
+		return nil
 	}
-	return nil
+	return source.CheckMirrors(source.Listing{Lagging: l.lagging, MayLag: l.mayLag}, func(name string) bool {
+		f, selected := dataset.Find(l.Files, name)
+		return selected && !sums[name].Trusted() && (f.Size > 0 || len(sums) == 0) // a list need have no line for an empty file
+	}, "give --seal or --checksums")
 }

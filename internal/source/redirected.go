@@ -3,9 +3,11 @@ package source
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/doubt"
 	"mete/internal/source/backend"
 	"mete/internal/source/rest"
 )
@@ -50,7 +52,15 @@ func (r *Reader) StillLeads(ctx context.Context) error {
 	return err
 }
 
-// Lags is the ErrChanged of a file in Listing.Lagging.
-func Lags(name string) error {
-	return fmt.Errorf("%w: %q is redirected to an older file than the one that is listed, or a cache serves such a file; run again once the cache or the mirror has caught up", ErrChanged, name)
+// CheckMirrors refuses a file of l.Lagging or l.MayLag, as doubt.Mirror. It passes over those for which unjudged is false,
+// since a hash or a seal will show an old version. otherwise names the way to have such a hash.
+func CheckMirrors(l Listing, unjudged func(name string) bool, otherwise string) error {
+	if i := slices.IndexFunc(l.Lagging, unjudged); i >= 0 {
+		return doubt.Mirror.Refuse(fmt.Errorf("%w: %q is redirected to an older file than the one that is listed, or a cache serves such a file; "+
+			"run again once the cache or the mirror has caught up, or %s", ErrChanged, l.Lagging[i], otherwise))
+	} else if i := slices.IndexFunc(l.MayLag, unjudged); i >= 0 {
+		return doubt.Mirror.Refuse(fmt.Errorf("%w: %q is redirected to a mirror, and no exact times show whether that is behind the index, so two releases could be mixed; "+
+			"have the server list in JSON, or %s", ErrUnsupported, l.MayLag[i], otherwise))
+	}
+	return nil
 }

@@ -1,121 +1,122 @@
 package web
 
 import (
+	"net/url"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"mete/internal/dataset"
 )
 
-// An HTML index shows each file's time to the minute, in a zone that it does not name. This file works out
-// the zone from the answers to HEAD, and so finds the files that a mirror or a cache serves in an older version.
-// See journal/bug-lagging-mirror-mixes-releases.md.
+// A server may list one version of a file and serve an older one, from a mirror or a cache. This file
+// finds such files, and those for which the index cannot tell. See journal/bug-lagging-mirror-mixes-releases.md.
 
-// A sighting sets the time that an index shows for a file beside the one that is served.
-type sighting struct {
-	name       string
-	host       any   // that listed it
-	shown      int64 // in minutes, as if the zone were UTC
-	ahead      int64 // of the served time, in minutes
-	redirected bool
+// lagFindings collects what the HEADs of one listing show.
+type lagFindings struct {
+	lagging, undated []string // as in backend.Listing
+	// inHTML has, by the host of their index, the files that are served beside an HTML index that shows their times.
+	inHTML map[string][]shownTime
 }
 
-func sightingOf(listed, served dataset.File, host any, redirected bool) sighting {
-	shown := listed.ModTime / int64(time.Minute)
-	return sighting{listed.Name, host, shown, shown - served.ModTime/int64(time.Minute), redirected}
-}
-
-const hour = 60 // minutes
-
-func (s sighting) fitsAZone() bool {
-	// Few servers are in these zones, and many mirrors are filled so much later.
-	copiedLater := s.redirected && s.ahead < 0 && (s.ahead > -3*hour || s.ahead%hour != 0)
-	return !copiedLater && s.ahead%15 == 0 && s.ahead >= -12*hour && s.ahead <= 14*hour
-}
-
-// zones has, for each offset from UTC, the times that an index is known to show in it, in order.
-type zones map[int64][]int64
-
-// zonesOf believes the files that the index's own server answers for. If there are none, it believes a mirror that mostly keeps the times.
-func zonesOf(all []sighting) zones {
-	own, fitting := map[int64]bool{}, 0
-	for _, s := range all {
-		if s.fitsAZone() {
-			if fitting++; !s.redirected {
-				own[s.ahead] = true
-			}
+// add compares a file's entry in the index at folder with the answer to a HEAD. served.ModTime is 0 if that answer had no time.
+func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored bool) {
+	bare := listed.Version == bareVersion
+	dated := listed.ModTime != 0 && served.ModTime != 0
+	exact := dated && (!bare || listed.Size > 0 || listed.ModTime%int64(time.Minute) != 0) // HTML gives no size, and minutes in no known zone
+	switch {
+	case mirrored && !exact:
+		l.undated = append(l.undated, listed.Name)
+	case exact && (mirrored || bare):
+		// A newer file passes, since many mirrors keep no times.
+		if served.ModTime/1e9 < listed.ModTime/1e9 || mirrored && served.Size != listed.Size {
+			l.lagging = append(l.lagging, listed.Name)
 		}
-	}
-	z := zones{}
-	for _, s := range all {
-		if own[s.ahead] || len(own) == 0 && 2*fitting >= len(all) && s.fitsAZone() {
-			z[s.ahead] = append(z[s.ahead], s.shown)
+	case dated && bare && served.Size > 0:
+		if l.inHTML == nil {
+			l.inHTML = map[string][]shownTime{}
 		}
+		shown := listed.ModTime / int64(time.Minute)
+		l.inHTML[folder.Host] = append(l.inHTML[folder.Host], shownTime{listed.Name, shown, shown - served.ModTime/int64(time.Minute)})
 	}
-	for _, times := range z {
-		slices.Sort(times)
-	}
-	return z
 }
 
-func (s sighting) shownAt() time.Time { return time.Unix(s.shown*60, 0).UTC() }
-
-// isNear reports whether any of some sorted times is within an hour of the one that is shown.
-func (s sighting) isNear(times []int64) bool {
-	i, _ := slices.BinarySearch(times, s.shown-hour+1)
-	return i < len(times) && times[i] < s.shown+hour
-}
-
-// showOlder reports whether a file is served older than it is listed. An unknown zone is taken for UTC.
-func (z zones) showOlder(s sighting) bool {
-	at := s.shownAt()
-	clocksMayChange := at.Weekday() == time.Sunday && at.Hour() < 5
-	for offset, times := range z {
-		inForce := s.isNear(times) && !clocksMayChange
-		if summerTime := s.ahead == offset+hour && !inForce; s.ahead > offset && !summerTime {
-			return true
-		}
-	}
-	return len(z) == 0 && s.ahead > 0
-}
-
-// showStale is showOlder for a file that the index's own server answers for. Such a file's zone is believed unless
-// another was in force at that time, since countries change their zones. They do so at night.
-func (z zones) showStale(s sighting) bool {
-	byDay := s.shownAt().Hour() >= 5 && s.shownAt().Hour() < 22
-	for offset, times := range z {
-		if s.ahead > offset && (!s.fitsAZone() || s.isNear(times) && (byDay || s.ahead != offset+hour)) {
-			return true
-		}
-	}
-	return false
-}
-
-// laggingAmong names the files that are redirected to older ones.
-func laggingAmong(all []sighting) []string {
-	return among(all, func(z zones, s sighting) bool { return s.redirected && z.showOlder(s) })
-}
-
-// staleAmong names the files that the index's own server has replaced, and still serves from a cache.
-func staleAmong(all []sighting) []string {
-	own := slices.DeleteFunc(slices.Clone(all), func(s sighting) bool { return s.redirected })
-	return among(own, zones.showStale)
-}
-
-// among names the files that are older than they are listed. Each host that lists some has zones of its own.
-func among(all []sighting, older func(zones, sighting) bool) (names []string) {
-	byHost := map[any][]sighting{}
-	for _, s := range all {
-		byHost[s.host] = append(byHost[s.host], s)
-	}
-	for _, listed := range byHost {
-		z := zonesOf(listed)
-		for _, s := range listed {
-			if older(z, s) {
-				names = append(names, s.name)
-			}
-		}
+// allLagging returns the names of the files that are served older than they are listed, in order.
+func (l *lagFindings) allLagging() []string {
+	names := l.lagging
+	for _, files := range l.inHTML {
+		names = append(names, staleAmong(files)...)
 	}
 	slices.Sort(names)
 	return names
 }
+
+// A shownTime sets the time that an HTML index shows for a file beside the time that its own server gives that file.
+type shownTime struct {
+	name  string
+	shown int64 // in minutes, as if the index were in UTC
+	ahead int64 // of the served time, in minutes; for a file that is not stale, this is the index's offset from UTC
+}
+
+const hour = 60 // minutes
+
+func (f shownTime) isOffset() bool {
+	return f.ahead%15 == 0 && f.ahead >= -12*hour && f.ahead <= 14*hour
+}
+
+// staleAmong names the files of one server that a cache still serves in an older version. The files are compared with each other.
+// A file is stale if its index is further ahead of it than of another, unless the clocks can have changed between the two.
+func staleAmong(files []shownTime) (names []string) {
+	slices.SortFunc(files, func(a, b shownTime) int { return int(a.shown - b.shown) })
+	byOffset := map[int64][]int64{}
+	for _, f := range files {
+		if f.isOffset() {
+			byOffset[f.ahead] = append(byOffset[f.ahead], f.shown)
+		}
+	}
+	for _, f := range files {
+		hourOfDay := time.Unix(f.shown*60, 0).UTC().Hour()
+		for offset, times := range byOffset {
+			next, _ := slices.BinarySearch(times, f.shown-hour+1)
+			together := next < len(times) && times[next] < f.shown+hour
+			summerTime := f.ahead == offset+hour && (hourOfDay < 5 || hourOfDay >= 22)
+			if f.ahead > offset && (!f.isOffset() || together && !summerTime) {
+				names = append(names, f.name)
+				break
+			}
+		}
+	}
+	return names
+}
+
+// noteIndex records the URL from which a folder's index came in the end. It keeps only those that do not follow from the top folder's.
+func (s *Server) noteIndex(prefix string, at *url.URL) {
+	if prefix == "" {
+		s.topIndex.Store(at)
+	} else if s.movedIndexes.Delete(prefix); !sameObject(at, s.indexOf(prefix)) {
+		s.movedIndexes.Store(prefix, at)
+	}
+}
+
+// indexOf returns the URL from which the index came that lists a file, or that of the folder at a prefix.
+func (s *Server) indexOf(name string) *url.URL {
+	prefix := name[:strings.LastIndex(name, "/")+1]
+	if at, ok := s.movedIndexes.Load(prefix); ok {
+		return at.(*url.URL)
+	} else if top := s.topIndex.Load(); top != nil {
+		return below(top, prefix)
+	}
+	return s.at(prefix)
+}
+
+// isMirrored reports whether a file was redirected to at, and apart from the index that lists it.
+func (s *Server) isMirrored(f dataset.File, at *url.URL) bool {
+	return !sameObject(at, s.locate(f)) && !sameObject(at, below(s.indexOf(f.Name), path.Base(f.Name)))
+}
+
+func below(folder *url.URL, name string) *url.URL {
+	return &url.URL{Host: folder.Host, Path: folder.Path + name, RawQuery: folder.RawQuery}
+}
+
+func sameObject(a, b *url.URL) bool { return a.Host == b.Host && objectAt(a) == objectAt(b) }

@@ -1,0 +1,95 @@
+package fleettest
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path"
+	"testing"
+)
+
+// sendDigestsWithReads has the vault give each read, but no HEAD or listing, the digest that published has for the file.
+func sendDigestsWithReads(f *Fleet, published map[string][]byte) {
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if data, ok := published[path.Base(r.URL.Path)]; ok && r.Method == http.MethodGet {
+			sum := sha256.Sum256(data)
+			w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
+		}
+		vault.ServeHTTP(w, r)
+	})
+}
+
+// publishWithDigests puts twenty files of a few pieces each in the vault, so that no peer of a fleet reads them all.
+func publishWithDigests(f *Fleet) (published map[string][]byte) {
+	published = map[string][]byte{}
+	for n := range 20 {
+		name := fmt.Sprint("file", n)
+		published[name] = Chunks(3, name)
+		f.Vault.Put(name, published[name])
+	}
+	sendDigestsWithReads(f, published)
+	return published
+}
+
+func TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		peers int
+		flags []string
+	}{
+		"alone":               {peers: 1},
+		"in a fleet":          {peers: 8},
+		"reading directly":    {3, []string{"--faults", "byzantine", "--beta", "0.5"}},
+		"where peers may lie": {4, []string{"--faults", "byzantine", "--liars", "0.3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, c.peers, func(f *Fleet) {
+				published := publishWithDigests(f)
+				f.Vault.Put("file7", Chunks(3, "damaged"))
+				for range 2 { // and a second run has not forgotten
+					f.Peers.Get(append(c.flags, "--linger", "1m")...)
+					for _, p := range f.Peers {
+						p.AwaitFailure("file7")
+						if _, err := os.Stat(p.Out); err == nil {
+							p.fatalf("has published the damaged file")
+						}
+					}
+				}
+				f.Vault.Put("file7", published["file7"])
+				f.Peers.Get(c.flags...)
+				f.Peers.AwaitDone()
+			})
+		})
+	}
+}
+
+func TestDigestsThatOnlyReadsShowCostOneRestartAndNoRead(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
+		publishWithDigests(f)
+		f.Peers.Get()
+		f.Peers.AwaitDone()
+		for _, p := range f.Peers {
+			if starts := p.Count(`"event":"start"`); starts != 2 {
+				f.Errorf("%s began its job %d times", p.Name, starts)
+			}
+		}
+		if read := f.Vault.TakeBill().Total; read != 60 {
+			f.Errorf("the fleet read %d chunks of 60", read)
+		}
+	})
+}
+
+func TestADigestOutlastsTheRunThatSawIt(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Put("a", Chunks(40, "damaged"))
+		sendDigestsWithReads(f, map[string][]byte{"a": Chunks(40, "a")})
+		p.Get("--max-reads", "20").Await(`"event":"saved"`)
+		p.Stop()
+		f.Vault.Intercept(nil)
+		p.Get()
+		p.AwaitFailure("does not match")
+	})
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/mesh"
+	"mete/internal/source"
+)
+
+// A web server may send a file's Repr-Digest with its reads, though the listing had none. Only the file's readers see that digest,
+// so it cannot be part of the job's ID, and it counts as a weak checksum. Where nobody lies, a peer that learns of a digest tells
+// every link before it can pass on a piece of the file.
+//
+// Thousands of files may bring their digests one by one. So the job does not begin again for each, as it does
+// for the news in peersums.go, but once, when the peer has every piece and would otherwise publish them.
+
+// lateDigests are the digests that a running job has learnt of and does not check. They are under the node's lock.
+type lateDigests struct {
+	sums    map[int]dataset.Checksum // by file
+	unnoted bool                     // some are not yet on the disk
+}
+
+// A digestWatcher is a vault that tells its node of each digest that comes with a read.
+type digestWatcher struct {
+	source.Source
+	node *Node
+}
+
+func (w digestWatcher) Open(ctx context.Context, f dataset.File, off, size int64) (*source.Answer, error) {
+	answer, err := w.Source.Open(ctx, f, off, size)
+	if n := w.node; err == nil && answer.Digest.Known() && len(n.job.SealPages) == 0 {
+		if file, found := dataset.Search(n.job.Files, f.Name); found {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.learnDigests(map[int]dataset.Checksum{file: answer.Digest})
+		}
+	}
+	return answer, err
+}
+
+// learnDigests takes the digests out of sums, and passes on those that are new. The lock is held.
+func (n *Node) learnDigests(sums map[int]dataset.Checksum) {
+	late, news := &n.peerSums.late, map[int]dataset.Checksum{}
+	maps.DeleteFunc(sums, func(file int, sum dataset.Checksum) bool {
+		if sum.Algorithm() == dataset.VaultSHA256 && !late.sums[file].Known() {
+			news[file] = sum
+		}
+		return sum.Algorithm() == dataset.VaultSHA256
+	})
+	if len(news) == 0 || n.cfg.SumsWaived || n.cfg.Home == "" || n.peerSums.needless {
+		return
+	}
+	if late.unnoted = true; late.sums == nil {
+		late.sums = map[int]dataset.Checksum{}
+	}
+	maps.Copy(late.sums, news)
+	for _, l := range n.links {
+		tellDigests(l, n.job, news)
+	}
+}
+
+func tellDigests(l *mesh.Link, j *job.Job, sums map[int]dataset.Checksum) {
+	if len(sums) == 0 || !depot.SharesSums(j) {
+		return
+	}
+	for m := range sumMessages(depot.HeardSums{Job: j.ID, Sums: sums}) {
+		l.Send(m)
+	}
+	l.Flush()
+}
+
+// saveDigests comes before each sync, so that no piece is saved without the digest of its file.
+func (n *Node) saveDigests() {
+	var sums map[int]dataset.Checksum
+	n.mu.Lock()
+	if late := &n.peerSums.late; late.unnoted && !n.peerSums.learnt {
+		sums, late.unnoted = maps.Clone(late.sums), false
+	}
+	n.mu.Unlock()
+	if sums == nil {
+		return
+	}
+	if err := n.sums.Learn(sums); err != nil {
+		n.stop(fmt.Errorf("noting the digests that the vault sends with its reads: %w", err))
+	}
+}
+
+// restartsForDigests is for a job that has every piece. It reports whether the job must begin again, to check some digests. The lock is held.
+func (n *Node) restartsForDigests() bool {
+	if len(n.peerSums.late.sums) == 0 {
+		return false
+	}
+	n.restartWithSums()
+	return true
+}
