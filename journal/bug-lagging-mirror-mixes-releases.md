@@ -32,7 +32,14 @@ or like summer time. Nor, west of UTC and with nothing to show the zone, is a la
 To refuse all such trees would refuse most sound mirrors.
 
 **No program can see that lag.** Let the index name `a` and `b` and give no times, and let `b` be redirected to a mirror. In one world
-the new release changes only `a`. In the other it changes `b` too, and the mirror is behind. The index, the answers for `a`, the redirect
-and the mirror's answers are the same in both, byte for byte, since no request reaches the new `b`. So whatever a program does in the
-first it does in the second. It can refuse both, and so every unchanged file of every such mirror, for good. Or it can copy what the
-vault serves, as mete does. `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` is expected to fail.
+the new release changes only `a`. In the other it changes `b` too, and the mirror is behind. Every answer is the same in both.
+
+**The mend** is therefore a refusal. A redirected file with no hash is copied only if the index and the mirror both give exact times, and
+the mirror's is no older. Otherwise it needs `--allow mirror`. The inference of a mirror's zone, described above, is deleted with its
+fifteen cases. The new table of cases also showed that behind Caddy a lagging file of another size had passed for a stub.
+
+We tried to delete the comparison for a server's own files too. But a cache of open files behind an HTML index then gives a wrong copy,
+as `TestAFileThatIsServedOlderThanItsIndexShowsIsNotCopied` shows, and to refuse every HTML index would end syncs from most public
+mirrors. So `staleAmong` still compares a server's own files with each other. It assumes no zone.
+
+**Test.** `TestAFileWithNoHashComesOnlyFromAMirrorThatIsSeenToBeCurrent` in internal/fleettest replaces the tests named above.

@@ -7,11 +7,9 @@
 
 **Cause.** Sums came only from `HEAD`s.
 
-**Fix.** An answer that holds a whole file of up to 1 MiB is held to the SHA-256 in its own headers. A file that is read
-in several pieces is still not checked, since a hash that only its readers know cannot be part of the job. The sample
-has the largest files.
+**Fix.** An answer that holds a whole file of up to 1 MiB is held to the SHA-256 in its own headers.
 
-We weighed three ways to mend the rest, and built none.
+We weighed three ways to mend the rest, and at first built none.
 
 | Option | Why not |
 |---|---|
@@ -19,5 +17,12 @@ We weighed three ways to mend the rest, and built none.
 | A reader that sees such a digest adds it to its job | Only some peers read that file, so the fleet would split |
 | A reader that sees one stops | That refuses a sound server, which dea0d410 copies |
 
-**Test.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web.
-`TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces` is expected to fail.
+**The mend** is the second option, with the digest as a weak checksum, which is no part of the job's ID. A weak checksum that one peer
+tells another restarts the job at once. That would restart the whole fleet for each file, and pay again for the reads under way. So a digest
+is noted before the next sync, and passed to every link ahead of the file's pieces, and each peer restarts once, when it has every piece.
+Eight peers with twenty such files each began twice, and the fleet read each chunk once.
+
+**Where peers may lie,** nobody is told, since a false digest would fail honest peers. Only the file's readers check it there. For the
+others the file has no checksum, which is assumption A1. `mete seal` checks only the files of up to 1 MiB in this way.
+
+**Tests.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web, and digests_test.go in internal/fleettest.

@@ -71,6 +71,8 @@ const (
 	CRC64NVME = "crc64nvme"
 	SHA1      = "sha1"
 	VaultMD5  = "vault-md5" // an ETag, or a header that nobody chose to rely on
+	// VaultSHA256 is a digest that came with a read. Other peers may not have seen it, so it cannot settle a piece.
+	VaultSHA256 = "vault-sha256"
 )
 
 // GitSHA1 returns the algorithm by which Git names a file of this size: the SHA-1 of a header that has the size, and then of the bytes.

@@ -117,7 +117,7 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 		switch f := j.Files[n]; {
 		case was.FailedAs(f):
 			spoilt[n] = true
-		case was.Same(f) && !f.Checksum.Known() && KeepsSums(j):
+		case was.Same(f) && !f.Checksum.Known() && (KeepsSums(j) || was.Checksum.Algorithm() == dataset.VaultSHA256):
 			if remembered = append(remembered, n); len(remembered) == 1 {
 				spec.Files = slices.Clone(spec.Files)
 			}

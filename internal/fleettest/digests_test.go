@@ -36,18 +36,19 @@ func publishWithDigests(f *Fleet) (published map[string][]byte) {
 func TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		peers int
-		flags []string
+		peers, chunks int
+		flags         []string
 	}{
-		"alone":               {peers: 1},
-		"in a fleet":          {peers: 8},
-		"reading directly":    {3, []string{"--faults", "byzantine", "--beta", "0.5"}},
-		"where peers may lie": {4, []string{"--faults", "byzantine", "--liars", "0.3"}},
+		"alone":               {peers: 1, chunks: 3},
+		"in a fleet":          {peers: 8, chunks: 3},
+		"reading directly":    {3, 3, []string{"--faults", "byzantine", "--beta", "0.5"}},
+		"where peers may lie": {4, 300, []string{"--faults", "byzantine", "--liars", "0.3"}}, // nobody is told, so each must read some
 	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, c.peers, func(f *Fleet) {
 				published := publishWithDigests(f)
-				f.Vault.Put("file7", Chunks(3, "damaged"))
+				published["file7"] = Chunks(c.chunks, "sound")
+				f.Vault.Put("file7", Chunks(c.chunks, "damaged"))
 				for range 2 { // and a second run has not forgotten
 					f.Peers.Get(append(c.flags, "--linger", "1m")...)
 					for _, p := range f.Peers {

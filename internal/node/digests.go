@@ -78,7 +78,7 @@ func tellDigests(l *mesh.Link, j *job.Job, sums map[int]dataset.Checksum) {
 func (n *Node) saveDigests() {
 	var sums map[int]dataset.Checksum
 	n.mu.Lock()
-	if late := &n.peerSums.late; late.unnoted && !n.peerSums.learnt {
+	if late := &n.peerSums.late; late.unnoted {
 		sums, late.unnoted = maps.Clone(late.sums), false
 	}
 	n.mu.Unlock()

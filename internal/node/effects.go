@@ -100,8 +100,9 @@ func (n *Node) start(effect step.Effect) {
 	case step.Record:
 		n.remember(e)
 	case step.Complete:
-		n.peerSums.needless = true
-		n.workers.Go(n.finish)
+		if n.peerSums.needless = true; !n.restartsForDigests() {
+			n.workers.Go(n.finish)
+		}
 	case step.Flush:
 		n.workers.Go(n.flush)
 	case step.FleetDone:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -26,7 +27,7 @@ import (
 // takes nothing more, and begins the job again with that sum. So no piece that relies on a sum travels without it.
 
 // ErrNewSums stops a node that has learnt of checksums. Resolve now gives the same job with them; run that at once.
-var ErrNewSums = errors.New("other peers see checksums that the vault hides from this one; going on with theirs")
+var ErrNewSums = errors.New("other peers or the vault's reads have shown checksums that the listing lacks; going on with those")
 
 // maxSumText bounds one file's entry in an answer, and so the memory of a link. An answer may have any number of them.
 const maxSumText = 1 << 20
@@ -74,7 +75,8 @@ type peerSums struct {
 	// These are under the node's lock.
 	answers  map[step.LinkID][]byte   // what has come of each, and has yet to be parsed
 	fresh    map[int]dataset.Checksum // the news in them so far
-	needless bool                     // the copy was completed without the new checksums, so no piece in it relies on them
+	late     lateDigests
+	needless bool // the copy was completed without the new checksums, so no piece in it relies on them
 }
 
 func newPeerSums(cfg Config) (h peerSums) {
@@ -97,13 +99,23 @@ func newPeerSums(cfg Config) (h peerSums) {
 }
 
 func sumFrames(j *job.Job) (frames []byte) {
-	list, _ := json.Marshal(depot.WeakSums(j))
-	left := len(list)
-	for part := range slices.Chunk(list, wire.MaxSums) {
-		left -= len(part)
-		frames = wire.AppendFrame(frames, &wire.Sums{Job: j.ID, More: left > 0, List: part})
+	for m := range sumMessages(depot.WeakSums(j)) {
+		frames = wire.AppendFrame(frames, m)
 	}
 	return frames
+}
+
+// sumMessages yields the parts of an answer.
+func sumMessages(sums depot.HeardSums) iter.Seq[*wire.Sums] {
+	return func(yield func(*wire.Sums) bool) {
+		list, _ := json.Marshal(sums)
+		left := len(list)
+		for part := range slices.Chunk(list, wire.MaxSums) {
+			if left -= len(part); !yield(&wire.Sums{Job: sums.Job, More: left > 0, List: part}) {
+				return
+			}
+		}
+	}
 }
 
 // askForSums comes before the core knows of a link. It skips inbound visits, which bring this peer no pieces.
@@ -123,9 +135,14 @@ func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
 		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer
-	case len(m.List) == 0 && m.Known != h.known && h.answer != nil:
-		l.SendShared(h.answer())
-		l.Flush()
+	case len(m.List) == 0:
+		if m.Known != h.known && h.answer != nil {
+			l.SendShared(h.answer())
+			l.Flush()
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		tellDigests(l, n.job, h.late.sums)
 	}
 }
 
@@ -140,14 +157,25 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 		l.Close()
 		return
 	}
-	if maps.Copy(h.fresh, theirs.NewTo(n.job)); m.More {
+	news := theirs.NewTo(n.job)
+	n.learnDigests(news)
+	if maps.Copy(h.fresh, news); m.More {
 		h.answers[id] = rest
 		return
 	}
-	if n.stopping || h.needless || len(h.fresh) == 0 {
+	if !h.needless && len(h.fresh) > 0 {
+		n.restartWithSums()
+	}
+}
+
+// restartWithSums notes every checksum that the job lacks, and stops the node. The lock is held.
+func (n *Node) restartWithSums() {
+	if n.stopping {
 		return
 	}
-	if err := n.sums.Learn(h.fresh); err != nil {
+	news := maps.Collect(maps.All(n.peerSums.fresh))
+	maps.Copy(news, n.peerSums.late.sums)
+	if err := n.sums.Learn(news); err != nil {
 		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
 	} else {
 		n.stop(ErrNewSums)

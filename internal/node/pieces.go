@@ -55,7 +55,7 @@ type MismatchError = pipeline.MismatchError
 
 func (n *Node) openPipeline() {
 	c := &n.cfg
-	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: c.Source, Out: c.Out, Log: c.Log,
+	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: digestWatcher{c.Source, n}, Out: c.Out, Log: c.Log,
 		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice, RefusePlaintext: !c.ReadTwice && !c.Policy.ReadOnce,
 		Rehash: c.Rehash, Scrub: c.Scrub, Vacant: c.Vacant}, n.depot, n.sums, pipelineHost{n})
 }
@@ -66,7 +66,7 @@ type pipelineHost struct{ *Node }
 func (h pipelineHost) Step(e step.Event)    { h.step(e) }
 func (h pipelineHost) Stop(err error)       { h.stop(err) }
 func (h pipelineHost) Report(e event.Event) { h.report(e) }
-func (h pipelineHost) SaveNotes()           { h.saveInPlaceNotes() }
+func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveInPlaceNotes() }
 func (h pipelineHost) Republish()           { h.finish() }
 
 func (h pipelineHost) Complete() bool {

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ type SumNotes struct {
 	log      *slog.Logger
 
 	mu      sync.Mutex
+	learnt  map[int]dataset.Checksum
 	failing map[int]bool   // by file, of those that have ever failed
 	unnoted bool           // failing has changed since the note was written
 	untold  []dataset.File // that have failed since the last sync began
@@ -29,14 +31,15 @@ type SumNotes struct {
 
 // NewSumNotes returns the SumNotes of a job.
 func NewSumNotes(r resolve.Resolved, log *slog.Logger) *SumNotes {
-	return &SumNotes{resolved: r, log: log, failing: map[int]bool{}}
+	return &SumNotes{resolved: r, log: log, failing: map[int]bool{}, learnt: map[int]dataset.Checksum{}}
 }
 
-// Learn notes checksums that other peers have told, by file, for the next run.
+// Learn notes checksums that the job lacks, by file, for the next run.
 func (s *SumNotes) Learn(sums map[int]dataset.Checksum) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return depot.NoteSums(s.resolved.Job, s.resolved.Home, sums)
+	maps.Copy(s.learnt, sums)
+	return depot.NoteSums(s.resolved.Job, s.resolved.Home, s.learnt)
 }
 
 func (s *SumNotes) takeUntold() (files []dataset.File) {

@@ -526,21 +526,3 @@ func TestChunksThatAwaitTheirConfirmationOutlastAStop(t *testing.T) {
 	}
 	knownbug.Expect(t, "unconfirmed-reads-are-rebought", lost)
 }
-
-func TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces(t *testing.T) {
-	t.Parallel()
-	src := InMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
-		if w.Header().Set("ETag", `"v1"`); r.Method == http.MethodGet {
-			sum := sha256.Sum256(RandomBytes(2 * Chunk))
-			w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
-		}
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, 2*Chunk)))
-	})
-	reader, _ := CountingReader(src)
-	f, piece := MustList(t, src)[0], make([]byte, Chunk)
-	var broken error
-	if reader.Read(t.Context(), f, 0, piece, nil) == nil && reader.Read(t.Context(), f, Chunk, piece, nil) == nil && !f.Checksum.Known() {
-		broken = errors.New("the damaged file passes, and the job has no hash for it")
-	}
-	knownbug.Expect(t, "unsampled-digest-goes-unchecked", broken)
-}
