@@ -16,8 +16,12 @@ and [failed honest uploads](bug-steady-upload-fails-stage.md).
 
 **Cost.** A late host no longer gets its seat at a split, but only once the others are done or stalled.
 
-**Left.** A host that comes back needs a new roster, and may bring a new key, which it must not choose with the seed in
+**A host that comes back** needs a new roster, and may bring a new key, which it must not choose with the seed in
 hand. So it gets a new seed, unless that would interrupt hosts at work. Under the old one it could pick its pieces, and to refuse
-it would strand an honest host that has lost its disk. A liar can also [use up the tries](bug-stage-runs-out-of-tries.md).
+it would strand an honest host that has lost its disk. That let a liar run `--risk` any number of times (returning-liar-redraws-stage-seed).
 
-**Test.** `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees`. `TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed` is expected to fail.
+The seeds now share the risk: the nth has 1/(n(n+1)) of it, which adds up to less than all. Halving it each time would make the quorum grow
+linearly with the liar's returns, where this makes it grow with their logarithm. Equal parts would need a last seed. The number of the draw is a field of its own, and
+the declared risk stays as it is. Had we lowered that instead, each round would have distrusted what the rounds before had settled.
+
+**Tests.** `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees` and `TestAllTheSeedsThatAReturningLiarGetsShareOneRisk`.

@@ -10,8 +10,7 @@ part of the job's name, even for files with a hash.
 **Fix.** The inode stays where the mount table shows that the mount keeps it: GlusterFS, ceph-fuse, JuiceFS, mergerfs, virtiofs, SMB
 with `serverino`, and a FUSE mount of another folder, as by bindfs. Only bindfs was tried. The others are known by their names.
 
-**Still open** on other mounts, such as sshfs. There the old build's name for a job has numbers that each mount makes up. To share
-that name, this build would have to split its own fleets whenever two nodes look files up in different orders.
+On other mounts, such as sshfs, the old build's name for a job has numbers that each mount makes up, so the two could never share it.
+That is no longer a case of its own: [mete/10](protocol-10.md) refuses every earlier protocol, on any source, and says so.
 
-**Test.** `TestAVersionRestsOnlyOnWhatItsMountKeeps` in internal/source/folder. `TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid`
-shows what is left, without a mixed fleet.
+**Test.** `TestAVersionRestsOnlyOnWhatItsMountKeeps` in internal/source/folder, and `TestAPeerOfAnotherProtocolIsNamedAndRefused` in internal/protocol.

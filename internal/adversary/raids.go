@@ -116,6 +116,6 @@ func stranger(s raider, conn net.Conn, peer int) error {
 	if err != nil {
 		return err
 	}
-	say(tls.Client(conn, identity.Client(peer)), wire.AppendFrame(nil, &wire.Hello{About: "a stranger"}))
+	say(tls.Client(conn, identity.Client(peer)), wire.AppendFrame(nil, &wire.Hello{}))
 	return nil
 }

@@ -99,7 +99,7 @@ func (p port) Message(l *mesh.Link, m wire.Message) {
 			return
 		}
 		// Its victims would ignore it, and seem to have withstood the attack.
-		p.stop(fmt.Errorf("the adversary's job is %v, but a peer's is %s", p.adversary.job, hello.About))
+		p.stop(fmt.Errorf("the adversary's job is %v, but a peer's is %v", p.adversary.job, hello.Terms))
 	}
 	p.locked(func() { p.links[l].Receive(time.Since(p.began), m) })
 }

@@ -15,11 +15,14 @@ import (
 	"mete/internal/status"
 )
 
-// Where nodes may lie, callers other than the agent's own key get so many checks of the vault at once, and then one in each Config.Every,
-// or in each strangersCheckGap if that is shorter. 'mete status' keeps asking meanwhile.
+// Where nodes may lie, the operator's viewers and namesakes get so many checks of the vault at once, and then one in each Config.Every,
+// or in each strangersCheckGap if that is shorter. 'mete status' keeps asking meanwhile. All other nodes share a smaller
+// allowance, which lets an operator with another agent's key have this agent's mirror checked.
 const (
 	strangersChecks   = 10
 	strangersCheckGap = time.Minute
+	othersChecks      = 3
+	othersCheckGap    = 10 * time.Minute
 )
 
 // freshness tells 'mete status' whether a job that is done is also the last word on the vault.
@@ -42,12 +45,13 @@ type switchedTo struct {
 // serveStatus answers 'mete status' at the agent's port.
 func (a *agent) serveStatus() {
 	f, checks := &a.freshness, rate.NewLimiter(rate.Every(min(a.Every, strangersCheckGap)), strangersChecks)
+	others := rate.NewLimiter(rate.Every(othersCheckGap), othersChecks)
 	f.wanted = make(chan struct{}, 1)
 	f.asked.Store(1) // the first look, which may be long
 	a.Status.ServeAgent(a.host, a.behind)
 	a.host.Handle(status.FreshProtocol, func(_ context.Context, from mesh.Remote, conn net.Conn) {
 		// A listing costs requests, so a liar must not be able to ask for them without end.
-		if from.Self || !a.notifier.liars.Load() || (from.Viewer || from.Namesake) && checks.Allow() {
+		if from.Self || !a.notifier.liars.Load() || (from.Viewer || from.Namesake) && checks.Allow() || others.Allow() {
 			f.asked.Add(1)
 			poke(f.wanted)
 			status.AcceptCheck(conn)

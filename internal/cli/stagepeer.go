@@ -118,7 +118,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 	defer waiting.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	g.member, g.seed = &member{s.Roster, s.Key, s.Transport}, cmp.Or(s.Seed, g.seed)
+	g.member, g.seed, g.draw = &member{s.Roster, s.Key, s.Transport}, cmp.Or(s.Seed, g.seed), s.Draw
 	s.flags, g.vet = g, s.vet
 	g.observe = func(e event.Event) {
 		if e.Event != event.Failed || g.manifests.Local() {
@@ -148,7 +148,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		if s.job.Store(j); resolve.IsURL(g.seal) {
 			cfg.Source = j
 		}
-		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String(), Found: s.host.found})
+		s.Began(stage.Job{ID: fmt.Sprintf("%x %s", cfg.Job.ID[:], cfg.Job.ShapeTag()), Terms: cfg.Job.Terms(), Found: s.host.found})
 		return nil
 	})
 	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know

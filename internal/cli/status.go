@@ -128,9 +128,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		}
 		waiting, cancel := context.WithTimeout(ctx, left)
 		defer cancel()
-		if view, err = watcher.Await(waiting, int(s.tolerate)); err != nil {
-			return err
-		}
+		view = watcher.Await(waiting, int(s.tolerate))
 	} else {
 		view = watcher.Refresh(ctx)
 	}

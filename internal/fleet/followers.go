@@ -131,15 +131,6 @@ func (id *Identity) IsNamesake(n Node) bool {
 	return slices.Equal(namesOf(n.chain[0]), namesOf(id.access.credential.Load().chain[0]))
 }
 
-// OnlyViews reports whether the roster admits this node as a viewer.
-func (id *Identity) OnlyViews() bool {
-	if id.Self != NoMember {
-		return false
-	}
-	self, _ := id.trusted().admit(id.access.credential.Load().chain, x509.ExtKeyUsageClientAuth, time.Now())
-	return self.Viewer
-}
-
 // Members is how many peers the roster has.
 func (id *Identity) Members() int { return len(id.roster.Peers) }
 

@@ -76,16 +76,7 @@ func TestWaitHasEachMirrorChecked(t *testing.T) {
 				}
 				f.Peers.Await("switched")
 				published.Store(true)
-				wait := f.wait("30s")
-				var broken error
-				if <-wait.exited; wait.status != 3 {
-					broken = fmt.Errorf("status exited with %d, and no agent has the release", wait.status)
-				}
-				if faults == "byzantine" { // where only the operator's own agent checks
-					knownbug.Expect(f, "wait-asks-lagging-mirror", broken)
-				} else {
-					f.Must(broken)
-				}
+				f.wait("30s").AwaitExit(3) // no agent has the release
 				mirrored.Store(true)
 				f.wait("5m").AwaitExit(0)
 			})

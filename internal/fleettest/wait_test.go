@@ -121,11 +121,7 @@ func TestWaitSucceedsOnlyOnceEveryAgentShowsTheLatestRelease(t *testing.T) {
 					f.succeeds(strict, f.nodes)
 					return
 				}
-				if slices.Contains(f.flags, "byzantine") && slices.Contains(f.operator, f.last().proof[1]) {
-					tolerant.AwaitExit(3) // only the hindered agent would check the vault for this operator
-				} else {
-					f.succeeds(tolerant, f.others())
-				}
+				f.succeeds(tolerant, f.others())
 				f.wait("20s").AwaitExit(3)
 			})
 		})

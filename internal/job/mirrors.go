@@ -2,7 +2,6 @@ package job
 
 import (
 	"slices"
-	"strings"
 
 	"mete/internal/dataset"
 )
@@ -24,14 +23,12 @@ func (s *Spec) versionOf(f *dataset.File) string {
 	return f.Version
 }
 
-// describeUnitedFiles is describeFiles as it would be with AnyVersion.
-func (j *Job) describeUnitedFiles() string {
-	united := Job{Spec: j.Spec, Layout: j.Layout}
+// unitedVersionsTag is versionsTag as it would be with AnyVersion.
+func (j *Job) unitedVersionsTag() string {
+	united := Job{Spec: j.Spec}
 	united.AnyVersion = true
-	return united.describeFiles()
+	return united.versionsTag()
 }
 
-// IsUnitedIn reports whether a description is that of this job with AnyVersion.
-func (j *Job) IsUnitedIn(about string) bool {
-	return j.DiffersOnlyInVersions(about) && strings.Contains(about, j.unitedFiles())
-}
+// IsUnitedIn reports whether a tag from OtherVersions is that of this job with AnyVersion.
+func (j *Job) IsUnitedIn(tag string) bool { return tag == j.unitedVersions() }

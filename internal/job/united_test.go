@@ -18,7 +18,8 @@ func TestAJobIsUnitedOnlyWithItsOwnHashes(t *testing.T) {
 		return j
 	}
 	for digit, want := range map[string]bool{"a": true, "b": false} {
-		if of("a", false).IsUnitedIn(of(digit, true).String()) != want {
+		j := of("a", false)
+		if tag, only := j.OtherVersions(of(digit, true).Terms()); (only && j.IsUnitedIn(tag)) != want {
 			t.Errorf("it would follow a job with the hash %s: %t", digit, !want)
 		}
 	}

@@ -16,8 +16,8 @@ func (n *Node) ShouldUnite() bool {
 	if !s.Deserted && !s.Split && !s.Complete || n.job.AnyVersion {
 		return false
 	}
-	for about := range n.mirrored.Range {
-		if n.job.MayUnite() && (s.Split || n.job.IsUnitedIn(about.(string))) {
+	for tag := range n.mirrored.Range {
+		if n.job.MayUnite() && (s.Split || n.job.IsUnitedIn(tag.(string))) {
 			return true
 		}
 	}

@@ -413,16 +413,17 @@ func TestAPartnerThatKeepsChangingItsMindCostsOneRecordAndOneSync(t *testing.T) 
 	}
 }
 
-func TestAPeerOfAnotherReleaseIsNamedAndStillServed(t *testing.T) {
+func TestAPeerOfAnotherProtocolIsNamedAndRefused(t *testing.T) {
 	t.Parallel()
 	r := finishedRig(t, job.Crash)
-	for peer, about := range map[int]string{1: r.Job.String(), 2: "mete/7 job=0"} {
+	for peer, foreign := range map[int]string{1: "", 2: "mete/9 job=0", 3: "mete/11"} {
 		r.lastLink++
 		r.step(step.LinkUp{Link: r.lastLink, Peer: peer})
-		effects := r.peer.Step(r.now, step.Receive(r.Job, r.lastLink, &wire.Hello{Job: r.Job.ID, About: about}))
-		named := slices.Contains(effects, step.Effect(step.Stranger{Peer: peer, About: about, SameJob: true}))
-		if named != (peer == 2) || slices.Contains(effects, step.Effect(step.Hangup{Link: r.lastLink})) {
-			t.Errorf("%q leads to %+v", about, effects)
+		hello := &wire.Hello{Job: r.Job.ID, Foreign: foreign}
+		effects := r.peer.Step(r.now, step.Receive(r.Job, r.lastLink, hello))
+		named := slices.Contains(effects, step.Effect(step.Stranger{Peer: peer, Hello: hello}))
+		if refused := slices.Contains(effects, step.Effect(step.Hangup{Link: r.lastLink})); named != (foreign != "") || refused != named {
+			t.Errorf("%q leads to %+v", foreign, effects)
 		}
 	}
 }

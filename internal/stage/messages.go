@@ -12,6 +12,7 @@ import (
 
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/wire"
 )
 
 // The coordinator and a peer talk over the launcher's standard input and output, in lines of JSON:
@@ -38,6 +39,7 @@ type Round struct {
 	Number int // from 1
 	Roster *fleet.Roster
 	Seed   string // as --seed; empty if the Task gives one
+	Draw   int    // counts the rosters and seeds so far, where hosts may lie; see job.Declaration
 	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
 
 	Moved     bool              // the data has changed since an earlier round found it, so a vault with no whole release is in mid-upload
@@ -81,8 +83,9 @@ type Stand struct {
 
 // A Job names the version of the data that a peer has found.
 type Job struct {
-	ID, Description string
-	Found           Found
+	ID    string // covers the job's own ID, and the shape of its copy
+	Terms wire.Terms
+	Found Found
 }
 
 // Found says what a release has had in this run, and its publisher would remove before an upload.

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -21,26 +22,16 @@ import (
 // A roster is fixed, so whatever needs another one begins a new round: a host that comes late or comes back, the loss of more
 // hosts than the rest can do without, or a release that gives them different versions. Peers keep all that they have saved.
 
-// maxSplits is how often the hosts begin again because they differ about the data. After that, those in the minority fail.
-const maxSplits = 2
-
-// maxPiecemealSplits takes its place under Config.Piecemeal. The hosts' pauses stretch that many over a quarter of an hour.
-const maxPiecemealSplits = 35
-
 // LongestUploadPause is the longest that hosts wait between two looks at an upload.
 const LongestUploadPause = 30 * time.Second
 
 // DoubtfulWait bounds the wait for what may as well be a lasting mistake: data that is gone, fails its manifest, or shows on only some hosts.
 const DoubtfulWait = 15 * time.Minute
 
-func (c *coordinator) maySplit() bool {
-	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits
-}
-
 // lookAgain begins the round that follows a split. One liar can cause a split, and each new seed would be another chance
 // for liars, as each new roster would be another ceiling for the bill. So where hosts may lie, both stay.
 func (c *coordinator) lookAgain(why string) {
-	c.splits, c.lastSplit, c.moved = c.splits+1, why, true
+	c.splits, c.fruitless, c.lastSplit, c.moved = c.splits+1, c.fruitless+1, why, true
 	c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
 	seated := phase.member
 	if !c.MayLie {
@@ -54,8 +45,9 @@ func (c *coordinator) lookAgain(why string) {
 	c.handOut(r, seated)
 }
 
-// noteJob asks for a new seed if an honest host has found a new version, and the seed that was kept is growing too old to begin under.
-func (c *coordinator) noteJob(id string) {
+// noteJob takes in a version once an honest host must have found it. It asks for a new seed if the one that was kept is growing too old to begin under.
+func (c *coordinator) noteJob(found Job) {
+	id := found.ID
 	witnesses := 0
 	for _, h := range c.hosts {
 		if h.phase.member() && h.job.ID == id {
@@ -64,6 +56,7 @@ func (c *coordinator) noteJob(id string) {
 	}
 	if witnesses > c.Tolerated && id != c.witnessed {
 		c.witnessed, c.seedSpent = id, c.round > c.drawn.Number && time.Since(c.drawnAt) > c.SeedLife/2
+		c.noteVersion(found)
 	}
 }
 
@@ -104,9 +97,10 @@ type host struct {
 	held, size int64
 	hold       hold
 
-	reached  netip.Addr // where ssh reached it
-	losses   int        // of its peer, since it was last ready
-	stranded bool       // see Stand
+	reached       netip.Addr // where ssh reached it
+	losses        int        // of its peer, since it was last ready
+	stranded      bool       // see Stand
+	interruptions int        // that it has caused since the last new version; see tries.go
 
 	heard  time.Time
 	silent bool // for longer than silence
@@ -144,7 +138,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
 		h.found.Add(h.job.Found)
 		c.lastJob = h.heard
-		c.noteJob(h.job.ID)
+		c.noteJob(h.job)
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
 	case u.Stand != nil && current && (h.phase != done || !stopping):
@@ -154,7 +148,8 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.End == nil || !current && u.Round != 0:
 	case stopping && (h.phase != done || u.End.Cause == Stopped): // as it was told to
-	case !stopping && current && c.maySplit() && (u.End.Cause == Changed || u.End.Cause == Stopped || u.End.Cause == Absent && h.hadJob):
+	case !stopping && current && c.mayInterrupt(h) && (u.End.Cause == Changed || u.End.Cause == Stopped || u.End.Cause == Absent && h.hadJob):
+		h.interruptions++
 		c.outdated = fmt.Sprintf("%s stopped: %s", h.Name, cmp.Or(u.End.Reason, "its copy is no longer the vault's version"))
 	case current && u.End.Cause == Absent: // see failAbsent
 		h.phase, h.end = stalled, *u.End
@@ -285,33 +280,10 @@ func (c *coordinator) failSplit(why string, picked func(*host) bool) {
 	}
 }
 
-// outvote fails the members whose answer differs from that of most, or all of them if it is clear that none has a majority.
-// An empty answer is still to come.
-func (c *coordinator) outvote(why string, answer func(*host) string) {
-	votes, members, winner := map[string]int{}, 0, ""
-	for _, h := range c.hosts {
-		if h.phase.member() {
-			votes[answer(h)]++
-			members++
-		}
-	}
-	for given, count := range votes {
-		if 2*count > members {
-			winner = given
-		}
-	}
-	if winner != "" || votes[""] == 0 {
-		c.failSplit(why, func(h *host) bool { return answer(h) != "" && answer(h) != winner })
-	}
-}
-
 // advance begins a round if one is due, and reports whether the run is over.
 func (c *coordinator) advance(now time.Time) (over bool) {
-	if why := c.split(); why != "" && c.maySplit() {
-		c.lookAgain(why)
-	} else if why != "" {
-		c.outvote(why, func(h *host) string { return h.job.ID })
-		c.outvote(why, func(h *host) string { return h.digest })
+	if why := c.split(); why != "" {
+		c.settleSplit(why)
 	}
 	c.failAbsent()
 	n := c.census()
@@ -369,6 +341,13 @@ func (c *coordinator) census() (n census) {
 	return n
 }
 
+func (h *host) differenceFrom(other *host) string {
+	if maps.Equal(h.job.Terms, other.job.Terms) {
+		return fmt.Sprintf("%s has found other folders, links, permissions or hashes than %s", h.Name, other.Name)
+	}
+	return job.Difference(job.Party{Name: h.Name, Terms: h.job.Terms}, job.Party{Name: other.Name, Terms: other.job.Terms})
+}
+
 // split says how this round's members differ about the data, if they do. The job covers names, links and modes, and the digest the bytes.
 func (c *coordinator) split() string {
 	var begun, finished *host
@@ -377,7 +356,7 @@ func (c *coordinator) split() string {
 			continue
 		}
 		if begun = cmp.Or(begun, h); h.job.ID != begun.job.ID {
-			return fmt.Sprintf("%s has %s, and %s has %s", begun.Name, begun.job.Description, h.Name, h.job.Description)
+			return h.differenceFrom(begun)
 		}
 	}
 	for _, h := range c.hosts {
@@ -402,7 +381,7 @@ func (c *coordinator) draw() {
 	// but under a steady roster a finished copy can be served where it stands.
 	r := Round{Number: c.round + 1, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()), Fallbacks: c.fallbacks()}
 	if c.MayLie {
-		r.Roster.Peers = c.allSeats()
+		r.Roster.Peers, r.Draw = c.allSeats(), c.drawn.Draw+1
 	}
 	if c.OwnSeed {
 		r.Roster.Seed, r.Seed = rand.Text(), ""

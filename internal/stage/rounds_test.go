@@ -13,6 +13,7 @@ import (
 	"mete/internal/event"
 	"mete/internal/faketime"
 	"mete/internal/fleet"
+	"mete/internal/wire"
 )
 
 // A script plays hosts' reports to a coordinator.
@@ -51,7 +52,7 @@ func (s *script) event(kind event.Kind, digest string, hosts ...int) {
 }
 
 func (s *script) job(id string, hosts ...int) {
-	s.play(update{report: report{Round: s.c.round, Job: &Job{ID: id}}}, hosts...)
+	s.play(update{report: report{Round: s.c.round, Job: &Job{ID: id, Terms: wire.Terms{"versions": id}}}}, hosts...)
 }
 
 func (s *script) stands(how Stand, hosts ...int) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mete/internal/event"
-	"mete/internal/knownbug"
+	"mete/internal/job"
 )
 
 // beginUpload starts three of four hosts under a manifest at a URL. One may lie.
@@ -50,7 +50,7 @@ func TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees(t *testing.T) {
 			s := beginUpload(t)
 			s.c.Piecemeal = c.piecemeal
 			tries, draws := 0, map[string]bool{}
-			for ; s.c.hosts[0].phase != failed; tries++ {
+			for ; s.c.hosts[0].phase != failed && tries <= maxPiecemealSplits; tries++ {
 				found := "steady"
 				if c.uploading {
 					found = fmt.Sprint(tries)
@@ -63,7 +63,11 @@ func TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees(t *testing.T) {
 				}
 				s.meetsChange(0)
 			}
-			if s.isAt(tries+c.draws-1, 2); tries != c.tries || len(draws) != c.draws {
+			rounds, seats := tries+c.draws-1, 2
+			if c.uploading { // each true version restores the tries, so the liar is not failed
+				rounds, seats = rounds+1, 3
+			}
+			if s.isAt(rounds, seats); tries != c.tries || len(draws) != c.draws {
 				t.Errorf("%d tries and %d draws, want %d and %d", tries, len(draws), c.tries, c.draws)
 			}
 		})
@@ -91,32 +95,67 @@ func TestARunThatKeepsBeginningAgainSaysWhyAtItsEnd(t *testing.T) {
 }
 
 func TestAnHonestHostOutlastsAnyNumberOfInterruptions(t *testing.T) {
-	for name, by := range map[string]int{"by a liar": 0, "by an upload": 1} {
+	for name, interrupt := range map[string]func(s *script, try int){
+		"by a liar":                     func(s *script, _ int) { s.meetsChange(0) },
+		"by a liar with other versions": func(s *script, try int) { s.job("steady", 1, 2); s.job(fmt.Sprint(try), 0) },
+		"by an upload":                  func(s *script, try int) { s.job(fmt.Sprint(try), 0, 1, 2); s.meetsChange(1) },
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := beginUpload(t)
-			for range maxPiecemealSplits {
-				s.meetsChange(by)
+			for try := 0; try < 3*maxPiecemealSplits && s.c.hosts[0].phase != failed; try++ {
+				interrupt(s, try)
 			}
-			var broken error
 			if s.meetsChange(1); s.c.hosts[1].phase == failed {
-				broken = s.c.result()
+				t.Error(s.c.result())
 			}
-			knownbug.Expect(t, "stage-runs-out-of-tries", broken)
 		})
 	}
 }
 
-func TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed(t *testing.T) {
-	s := beginUpload(t)
-	first, _ := s.handedOut()
-	s.stands(Stand{Waiting: "the vault does not answer"}, 1, 2)
-	s.play(update{lost: errors.New("it hung up")}, 0)
-	s.ready(0)
-	var broken error
-	if len(s.c.hosts[1].rounds) > 0 && s.c.drawn.Seed != first.Seed {
-		broken = errors.New("the unfinished hosts have a new seed")
+// Each try pays for reads, so a fault that lasts must use them up.
+func TestHostsThatKeepStoppingAtOneVersionFail(t *testing.T) {
+	for name, c := range map[string]struct {
+		mayLie bool
+		most   int
+	}{"where none lies": {false, maxPiecemealSplits}, "where one may lie": {true, maxPiecemealSplits + maxSplits}} {
+		t.Run(name, func(t *testing.T) {
+			s := beginUpload(t)
+			s.c.MayLie = c.mayLie
+			for host := range 3 {
+				for try := 0; s.c.hosts[host].phase != failed && try < 100; try++ {
+					s.job("steady", 0, 1, 2)
+					s.meetsChange(host)
+				}
+			}
+			if s.c.splits > c.most {
+				t.Errorf("they began again %d times, want at most %d", s.c.splits, c.most)
+			}
+		})
 	}
-	knownbug.Expect(t, "returning-liar-redraws-stage-seed", broken)
+}
+
+func TestAllTheSeedsThatAReturningLiarGetsShareOneRisk(t *testing.T) {
+	s := beginUpload(t)
+	const declared = 1e-9
+	risks := map[string]float64{}
+	for range 200 {
+		r, draw := s.handedOut()
+		j, err := job.New(job.Spec{Peers: 4, ChunkSize: 1, Rule: job.Quorum, Declaration: job.Declaration{Byzantine: true, Risk: declared, Draw: r.Draw}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		risks[draw] = j.Risk()
+		s.stands(Stand{Waiting: "the vault does not answer"}, 1, 2)
+		s.play(update{lost: errors.New("it hung up")}, 0)
+		s.ready(0)
+	}
+	var total float64
+	for _, risk := range risks {
+		total += risk
+	}
+	if len(risks) < 200 || total > declared {
+		t.Errorf("%d seeds run a risk of %g together", len(risks), total)
+	}
 }
 
 func TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease(t *testing.T) {

@@ -5,6 +5,7 @@
 //
 //	stage.go     the coordinator's loop, and its result
 //	rounds.go    each host's state, and when the hosts begin again with a new roster
+//	tries.go     how often they may do so because the data changes
 //	session.go   keeps a peer running on one host
 //	hold.go      keeps the copies in place while a command runs
 //	launch.go    runs the launcher
@@ -28,6 +29,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/event"
 )
 
@@ -81,14 +83,16 @@ type coordinator struct {
 
 	hosts     []*host
 	round     int
-	lastReady time.Time // when a host last became ready
-	splits    int       // rounds in which the hosts found different versions
-	lastSplit string    // how they differed in the last of those
-	outdated  string    // why the hosts' versions differ in this round, if a peer has said so
-	moved     bool      // hosts that find no release are to wait for an upload; see Round.Moved
-	lastJob   time.Time // when a host last began one
-	begun     bool      // some host has had a job
-	ran       bool      // the Command has begun
+	lastReady time.Time             // when a host last became ready
+	splits    int                   // rounds in which the hosts found different versions
+	fruitless int                   // those of them since the last new version; see tries.go
+	versions  map[dataset.Hash]bool // that honest hosts have found
+	lastSplit string                // how they differed in the last of those
+	outdated  string                // why the hosts' versions differ in this round, if a peer has said so
+	moved     bool                  // hosts that find no release are to wait for an upload; see Round.Moved
+	lastJob   time.Time             // when a host last began one
+	begun     bool                  // some host has had a job
+	ran       bool                  // the Command has begun
 }
 
 // Run returns nil once every host has the same copy. Otherwise it returns an *Incomplete, once the other hosts

@@ -1,17 +1,11 @@
 package status
 
-import (
-	"cmp"
-	"fmt"
-	"strings"
-)
+import "mete/internal/job"
 
-// unknown stands for a name that a peer of an earlier build does not report.
+// unknown stands for a name that a peer has not reported.
 const unknown = "(unknown)"
 
-func (r *Report) protocol() string { return cmp.Or(r.Protocol, "mete/7 or older") }
-
-// name gives the View its dataset, version and protocol, and notes the peers that speak another protocol.
+// name gives the View its dataset, version and protocol, and counts the peers that speak another protocol.
 func (v *View) name(records []peerRecord) {
 	commonest := func(field func(*Report) string) (best string) {
 		votes := map[string]int{}
@@ -31,11 +25,10 @@ func (v *View) name(records []peerRecord) {
 	}
 	v.Dataset = commonest(func(r *Report) string { return r.Dataset })
 	v.DataVersion = commonest(func(r *Report) string { return r.DataVersion })
-	v.Protocol = commonest((*Report).protocol)
-	for i := range v.Peers {
-		if p := &v.Peers[i]; v.Protocol != "" && p.Protocol != "" && p.Protocol != v.Protocol {
+	v.Protocol = job.Version
+	for _, w := range records {
+		if w.report != nil && w.report.foreign() {
 			v.OtherProtocols++
-			p.Note = strings.TrimSuffix(fmt.Sprintf("its protocol is %s, not %s; %s", p.Protocol, v.Protocol, p.Note), "; ")
 		}
 	}
 }

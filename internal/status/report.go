@@ -32,6 +32,7 @@ import (
 // A Job is what all peers of one sync say alike.
 type Job struct {
 	ID     string  `json:"id"`
+	Shape  string  `json:"shape"` // see job.Job.ShapeTag
 	Roster string  `json:"roster"`
 	Rule   string  `json:"rule"`
 	Bytes  int64   `json:"bytes"`
@@ -46,7 +47,7 @@ type Job struct {
 // A Report is what a peer says of itself and of the others.
 type Report struct {
 	Version     string  `json:"version"`
-	Protocol    string  `json:"protocol,omitempty"` // job.Version; builds before mete/8 do not say
+	Protocol    string  `json:"protocol,omitempty"` // job.Version
 	Dataset     string  `json:"dataset,omitempty"`
 	DataVersion string  `json:"data_version,omitempty"` // dataset.Tag of the job's files
 	Cost        Cost    `json:"cost"`                   // of this sync, since the process began
@@ -84,6 +85,21 @@ type Report struct {
 	Failed    string  `json:"failed,omitempty"`             // why its last sync failed
 	Postponed string  `json:"postponed,omitempty"`          // why an agent could not sync a new version now
 	SinceLook float64 `json:"seconds_since_look,omitempty"` // since an agent last checked the vault without trouble
+	Shown     Shown   `json:"shown,omitzero"`
+}
+
+// Shown describes the version that an agent's link current leads to.
+type Shown struct {
+	Release string    `json:"release,omitempty"` // its name in the repository, or the name of its folder
+	Time    time.Time `json:"time,omitzero"`
+	Digest  string    `json:"digest,omitempty"`
+	// These say why that is not the latest version, if so.
+	Pinned   string `json:"pinned,omitempty"`   // current was moved by hand
+	Rejected string `json:"rejected,omitempty"` // the agent's own test of the latest version has failed
+}
+
+func (s Shown) printable() Shown {
+	return Shown{printable(s.Release, maxText), s.Time, printable(s.Digest, maxDigest), printable(s.Pinned, maxText), printable(s.Rejected, maxText)}
 }
 
 // Bounds on what a Report may make its reader hold.
@@ -121,17 +137,20 @@ func readReport(from io.Reader) (*Report, error) {
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &j.ID, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
-	r.Behind, r.Place = printable(r.Behind, maxText), printable(r.Place, maxText)
+	r.Behind, r.Place, r.Shown = printable(r.Behind, maxText), printable(r.Place, maxText), r.Shown.printable()
 	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(entry string) bool { return !mesh.IsFollowerEntry(entry) })
 	return r, nil
 }
 
-func (r *Report) hasJob() bool { return r != nil && r.Job.ID != "" }
+// foreign reports whether the peer speaks another protocol. Then nothing else in its Report is sure to mean what it does here.
+func (r *Report) foreign() bool { return r.Protocol != job.Version }
+
+func (r *Report) hasJob() bool { return r != nil && r.Job.ID != "" && !r.foreign() }
 
 // printable shortens text, and takes out whatever could steer a terminal.
 func printable(text string, limit int) string {
@@ -192,6 +211,7 @@ type Reporter struct {
 	report Report
 	made   time.Time
 
+	shown              Shown
 	failure, postponed string
 	waiting            string    // why the next job cannot begin
 	looked             time.Time // zero except in an agent
@@ -209,7 +229,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.bills.movedEarlier, r.bills.last = r.spent().Moved, nil
 	r.poll, r.began, r.made, r.failure, r.waiting = poll, time.Now(), time.Time{}, "", ""
 	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
-		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
+		ID: short(j.ID), Shape: j.ShapeTag(), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
 	if j.Seats {
@@ -252,6 +272,13 @@ func (r *Reporter) SetFailure(reason string) {
 	r.failure = reason
 }
 
+// SetShown says what an agent's current leads to. It stands until the next SetShown. A pinned or rejected agent also counts as failed.
+func (r *Reporter) SetShown(shown Shown) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shown = shown.printable()
+}
+
 // SetWaiting says why an agent cannot begin its next job. Until the next Follow it is postponed, and has no job.
 func (r *Reporter) SetWaiting(reason string) {
 	r.mu.Lock()
@@ -284,9 +311,9 @@ func (r *Reporter) current() (Report, bool) {
 		now = Report{Cost: now.Cost}
 	}
 	// A long reason would push the whole Report past what its reader takes.
-	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
+	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed, r.shown.Rejected, r.shown.Pinned), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
 	now.Protocol, now.Dataset, now.Succeeded, now.Mirror = job.Version, printable(r.Dataset, maxWord), r.succeeded, r.mirror
-	if now.Failed != "" {
+	if now.Shown = r.shown; now.Failed != "" {
 		now.Done, now.Waiting = false, ""
 	}
 	if !r.looked.IsZero() {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"mete/internal/fleet"
+	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/place"
 )
@@ -22,6 +24,8 @@ const (
 	Left      State = "left"      // a get that was done, and no longer answers
 	Silent    State = "silent"
 	Failed    State = "failed"    // its last sync failed, and it says why
+	Pinned    State = "pinned"    // an agent whose current was moved by hand
+	Rejected  State = "rejected"  // an agent that has the latest version, and whose own test of it has failed
 	Postponed State = "postponed" // an agent that is not syncing, and could not sync a new version now
 	Astray    State = "astray"    // it works on another job than most
 	Done      State = "done"
@@ -31,7 +35,7 @@ const (
 )
 
 // states is in the order in which they are shown: good news first.
-var states = []State{Done, Left, Working, Slow, Waiting, Postponed, Astray, Silent, Failed, Differs, Convicted, Unasked}
+var states = []State{Done, Left, Working, Slow, Waiting, Postponed, Pinned, Astray, Silent, Rejected, Failed, Differs, Convicted, Unasked}
 
 const (
 	slowLag       = 0.15 // a slow peer is this part of the dataset behind the median
@@ -50,7 +54,7 @@ type View struct {
 	Doubt string `json:"doubt,omitempty"`
 	// Digest is the one that more than half of the peers that are done report, if they are more than may lie.
 	Digest string `json:"digest,omitempty"`
-	// Dataset, DataVersion and Protocol are what most of the peers on Job say.
+	// Dataset and DataVersion are what most of the peers on Job say. Protocol is this program's.
 	Dataset     string `json:"dataset,omitempty"`
 	DataVersion string `json:"data_version,omitempty"`
 	Protocol    string `json:"protocol,omitempty"`
@@ -76,10 +80,10 @@ type View struct {
 	LastLeft    float64 `json:"last_seconds_left"`
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
 
-	voters   int  // the first so many Peers decide the job and the digest: the roster's, or all if there is none
-	seats    int  // as in Report
-	unheard  bool // there are followers whose addresses are not known
-	asViewer bool // it was made with a viewer's certificate
+	voters  int     // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	seats   int     // as in Report
+	unheard bool    // there are followers whose addresses are not known
+	panels  []panel // see planChecks
 }
 
 // A Group sums up a zone, a region, or the whole fleet.
@@ -108,23 +112,25 @@ type Reads struct {
 
 // A Peer is one node, with its latest report and what others say of it.
 type Peer struct {
-	Name     string  `json:"name"`
-	Region   string  `json:"region"`
-	Zone     string  `json:"zone,omitempty"`
-	Follower bool    `json:"follower,omitempty"`
-	Address  string  `json:"address,omitempty"` // if it is not on the roster
-	State    State   `json:"state"`
-	Note     string  `json:"note,omitempty"`
-	Version  string  `json:"version,omitempty"`
-	Protocol string  `json:"protocol,omitempty"`
-	Behind   bool    `json:"behind,omitempty"` // it is done, but may not show the latest version; see Note
-	Digest   string  `json:"digest,omitempty"`
-	Counted  bool    `json:"counted"` // in the View's figures
-	Part     float64 `json:"part"`
-	Rate     float64 `json:"bytes_per_second"`
-	Left     float64 `json:"seconds_left"` // zero if unknown
-	Reads    int64   `json:"reads"`
-	Links    int     `json:"links"`
+	Name     string    `json:"name"`
+	Region   string    `json:"region"`
+	Zone     string    `json:"zone,omitempty"`
+	Follower bool      `json:"follower,omitempty"`
+	Address  string    `json:"address,omitempty"` // if it is not on the roster
+	State    State     `json:"state"`
+	Note     string    `json:"note,omitempty"`
+	Version  string    `json:"version,omitempty"`
+	Protocol string    `json:"protocol,omitempty"`
+	Release  string    `json:"release,omitempty"` // what an agent's current leads to
+	Shown    time.Time `json:"release_time,omitzero"`
+	Behind   bool      `json:"behind,omitempty"` // it is done, but may not show the latest version; see Note
+	Digest   string    `json:"digest,omitempty"`
+	Counted  bool      `json:"counted"` // in the View's figures
+	Part     float64   `json:"part"`
+	Rate     float64   `json:"bytes_per_second"`
+	Left     float64   `json:"seconds_left"` // zero if unknown
+	Reads    int64     `json:"reads"`
+	Links    int       `json:"links"`
 
 	SuspectedBy int      `json:"suspected_by"`
 	AccusedBy   int      `json:"accused_by"`
@@ -135,6 +141,7 @@ type Peer struct {
 	get                  bool   // as in Report
 	mirror               string // likewise
 	agent, own, checking bool   // as in Report and peerRecord
+	mustCheck            bool   // see planChecks
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -173,6 +180,7 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 	v.findSlow()
 	v.sumUp(records)
 	v.name(records)
+	v.planChecks()
 	return v
 }
 
@@ -198,7 +206,9 @@ func (v *View) chooseJob(records []peerRecord) {
 func (v *View) onJob(w *peerRecord) bool { return w.report.hasJob() && w.report.Job == *v.Job }
 
 // Answered reports whether any peer has answered, with a job or without.
-func (v *View) Answered() bool { return v.Job != nil || v.States[Failed]+v.States[Postponed] > 0 }
+func (v *View) Answered() bool {
+	return v.Job != nil || v.States[Failed]+v.States[Postponed]+v.States[Pinned]+v.States[Rejected]+v.States[Astray] > 0
+}
 
 // followersMayLie is taken to be so unless most members say otherwise.
 func (v *View) followersMayLie() bool { return !v.Agreed || v.Job.Byzantine }
@@ -240,7 +250,8 @@ func (v *View) countAccusations(records []peerRecord) {
 func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
-		p.Version, p.Protocol, p.mirror = r.Version, r.protocol(), r.Mirror
+		p.Version, p.Protocol, p.mirror = r.Version, r.Protocol, r.Mirror
+		p.Release, p.Shown = r.Shown.Release, r.Shown.Time
 		p.agent, p.get, p.own, p.checking = r.Agent, r.Get, w.own, w.checking
 	}
 	if v.onJob(w) {
@@ -258,10 +269,18 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State = Left
 	case w.err != nil:
 		p.State, p.Note = Silent, printable(w.err.Error(), maxText)
+	case r.foreign():
+		p.State, p.Note = Astray, fmt.Sprintf("its protocol is %s, not %s, so it cannot work with this release of mete", cmp.Or(r.Protocol, unknown), job.Version)
+	case r.Shown.Rejected != "":
+		p.State, p.Note = Rejected, r.Shown.Rejected
+	case r.Shown.Pinned != "":
+		p.State, p.Note = Pinned, r.Shown.Pinned
 	case r.Failed != "":
 		p.State, p.Note = Failed, r.Failed
 	case r.Postponed != "" && (r.Done || !r.hasJob()):
 		p.State, p.Note = Postponed, fmt.Sprintf("for %v: %s", duration(r.SinceLook), r.Postponed)
+	case !v.onJob(w) && r.hasJob() && r.Job.ID == v.Job.ID && r.Job.Shape != v.Job.Shape:
+		p.State, p.Note = Astray, "it has the same bytes as most, but has found other folders, links or permissions in the vault"
 	case !v.onJob(w):
 		p.State = Astray
 		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s)",
@@ -312,7 +331,12 @@ func (v *View) compareDigests() {
 }
 
 // present reports whether a peer's progress says anything about the fleet's.
-func (p *Peer) present() bool { return p.Counted && p.State != Silent && p.State != Failed }
+func (p *Peer) present() bool { return p.Counted && p.sound() }
+
+// sound reports whether a peer answers, and has not stopped at a failure.
+func (p *Peer) sound() bool {
+	return !slices.Contains([]State{Silent, Failed, Pinned, Rejected}, p.State)
+}
 
 func (v *View) findSlow() {
 	var parts []float64

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"mete/internal/fleet"
+	"mete/internal/job"
 )
 
 // A night is a fleet's answers, made up for a test.
@@ -27,7 +28,7 @@ func newNight(peers, liars int) *night {
 	}
 	j := Job{ID: "0badcafe", Roster: short(n.roster.ID()), Rule: "checksum", Bytes: 40e9, Chunks: 4e6, Share: 5000, Faulty: liars, Liars: liars}
 	for range peers {
-		n.reports = append(n.reports, &Report{Job: j, Seconds: 100, Held: 20e9, Reads: 4000, Credit: 7500})
+		n.reports = append(n.reports, &Report{Protocol: job.Version, Job: j, Seconds: 100, Held: 20e9, Reads: 4000, Credit: 7500})
 	}
 	return n
 }
@@ -218,7 +219,7 @@ func TestAFailureIsShownWhateverIsHeld(t *testing.T) {
 	n.reports[0].Held, n.reports[0].Failed = 40e9, "it does not match its checksum"
 	n.reports[1].Done, n.reports[1].Postponed = true, "the vault denied access"
 	n.reports[2].Postponed = "the tree lacks its marker" // which does not stop the sync that it is in
-	n.reports[3] = &Report{Failed: "the disk is full"}
+	n.reports[3] = &Report{Protocol: job.Version, Failed: "the disk is full"}
 	v := n.view()
 	wantStates(t, v, Failed, Postponed, Working, Failed, Working, Working)
 	var text strings.Builder
@@ -247,4 +248,53 @@ func TestAReportWithNoSeatsIsOfTheSameJob(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantStates(t, n.view(), Working, Working, Working)
+}
+
+func TestAPinnedOrRejectedAgentFailsAWaitAndSaysWhy(t *testing.T) {
+	for state, shown := range map[State]Shown{Pinned: {Pinned: "the reason"}, Rejected: {Rejected: "the reason"}} {
+		n := newNight(3, 0)
+		for _, r := range n.reports {
+			r.Done, r.Agent = true, true
+		}
+		n.reports[1].Shown = shown
+		v := n.view()
+		if wantStates(t, v, Done, state, Done); !strings.Contains(v.Unfinished(0), "the reason") {
+			t.Errorf("a wait says %q", v.Unfinished(0))
+		}
+	}
+}
+
+// Each agent is written as its mirror's letter, with + if it has checked, * if it has the operator's name, and f if it is a follower.
+func TestAWaitNeedsAnHonestCheckOfEachMirror(t *testing.T) {
+	for _, c := range []struct {
+		agents    string
+		tolerated int
+		succeeds  bool
+	}{
+		{"a*+ a a a", 0, true},
+		{"a+ a+ a a", 0, true},
+		{"a+ a a a", 0, false},
+		{"a*+ a b b", 0, false},
+		{"a*+ a b+ b", 0, false}, // the one that has checked b may lie
+		{"a*+ a b+ b+", 0, true},
+		{"a*+ a a b+", 0, true},
+		{"a*+ a a b+ bf", 0, false},
+		{"a*+ a a b+ bf+", 0, true},
+		{"a*+ a a a bf", 1, true},
+		{"a a b b a*f+ b*f+", 0, false}, // either has only taken the operator's name
+	} {
+		n, agents := newNight(4, 1), strings.Fields(c.agents)
+		records := make([]peerRecord, len(agents))
+		for i, agent := range agents {
+			r := *n.reports[0]
+			r.Done, r.Agent, r.Job.Byzantine, r.Mirror = true, true, true, agent[:1]
+			if records[i].record(&r, nil); strings.Contains(agent, "f") {
+				records[i].address = fmt.Sprint("follower:", i)
+			}
+			records[i].own, records[i].checking = strings.Contains(agent, "*"), strings.Contains(agent, "+")
+		}
+		if rest := newView(n.roster, records).Unfinished(c.tolerated); (rest == "") != c.succeeds {
+			t.Errorf("%s: a wait says %q", c.agents, rest)
+		}
+	}
 }

@@ -65,7 +65,6 @@ type Watcher struct {
 	mu        sync.Mutex
 	roster    *fleet.Roster
 	identity  *fleet.Identity
-	asViewer  bool // the identity is a viewer's
 	waiting   bool // for the fleet to finish, so no clock may make it forget a silent node
 	peers     []peerRecord
 	asking    []chan struct{}      // for each peer, nil or closed by its answer
@@ -106,7 +105,7 @@ func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watch
 	}
 	o.Every, o.Timeout = cmp.Or(o.Every, DefaultEvery), cmp.Or(o.Timeout, DefaultTimeout)
 	w := &Watcher{options: o, key: key, roster: roster, identity: identity, network: network, dialer: dialer, followers: map[string]*follower{},
-		asViewer: identity.OnlyViews(), checkers: map[string]time.Time{}, hearsay: make(chan struct{}, laneWidth),
+		checkers: map[string]time.Time{}, hearsay: make(chan struct{}, laneWidth),
 		fast: make(chan struct{}, laneWidth), slow: make(chan struct{}, laneWidth), open: make(chan struct{}, laneWidth),
 		peers: make([]peerRecord, len(roster.Peers)), asking: make([]chan struct{}, len(roster.Peers))}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
@@ -188,7 +187,7 @@ func (w *Watcher) view() *View {
 	w.mu.Unlock()
 	keepToDataset(w.options.Dataset, records)
 	v := newView(roster, records)
-	v.unheard, v.asViewer = unheard, w.asViewer
+	v.unheard = unheard
 	return v
 }
 

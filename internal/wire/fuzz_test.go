@@ -17,7 +17,7 @@ func examples() []Message {
 	claims := Claims{Signer: 300, Seq: 9, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
 	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
 	return []Message{
-		&Hello{Job: hash, About: "a job"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
+		&Hello{Job: hash, Terms: Terms{"rule": "seal", "seed": "a b&c=\n"}}, &Hello{Foreign: "mete/9 job=0"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
 		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Part{Size: 16384}, &Grant{Total: 1 << 40}, &Want{Pieces: []int{9, 0, 9}},
 		&Seats{Holders: []Holder{{Seat: 2, Term: 1, Taken: 1 << 50, ID: 7, Node: Node{Address: ":1"}}}, Beats: []int64{0, 9}, Asks: true, Digests: []int64{5}, Busy: true},
 		&SeatDone{Job: hash, From: Holder{ID: 7, Finished: true}},

@@ -1,13 +1,11 @@
 package folder
 
 import (
-	"errors"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"mete/internal/dataset"
-	"mete/internal/knownbug"
 )
 
 // describeOn describes a file as if it were on such a volume, and its times had this fraction of a second.
@@ -53,15 +51,6 @@ func TestAVersionRestsOnlyOnWhatItsMountKeeps(t *testing.T) {
 			t.Errorf("%+v: a time with a fraction is believed: %t, and one with none: %t", c, !fine.Dated, !whole.Dated)
 		}
 	}
-}
-
-func TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid(t *testing.T) {
-	t.Parallel()
-	var broken error
-	if now, former := describeOn(unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.sshfs"}, 1, 1); now.Version != former {
-		broken = errors.New("the two builds see two versions of one tree, and so share no job")
-	}
-	knownbug.Expect(t, "upgrade-splits-fuse-fleet", broken)
 }
 
 // MakeUpInodes has a Root find, when it next asks, that its disks number their files afresh.

@@ -1,7 +1,7 @@
 // Draws status.json, which is a View (view.go). Peers wrote some of its text,
 // and peers may lie, so text only ever goes into text nodes and attributes.
 
-const states = ["done", "left", "working", "slow", "waiting", "postponed", "astray", "silent", "failed", "differs", "convicted", "unasked"];
+const states = ["done", "left", "working", "slow", "waiting", "postponed", "pinned", "astray", "silent", "rejected", "failed", "differs", "convicted", "unasked"];
 const untroubled = ["done", "left", "working"];
 const maxRows = 200;
 
