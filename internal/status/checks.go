@@ -47,7 +47,7 @@ func (v *View) panelOf(agents, own []*Peer) (p panel, vouches bool) {
 	if !v.Job.Byzantine {
 		return panel{agents, 1}, true
 	}
-	if len(own) > 0 && len(own) == len(those(agents, func(p *Peer) bool { return p.own && p.sound() })) {
+	if len(own) > 0 && len(own) == len(those(agents, func(p *Peer) bool { return p.own && p.sound() && p.State != Postponed })) {
 		return panel{own, len(own)}, true
 	}
 	members, enough := those(agents, (*Peer).isMember), min(v.Job.Liars+1, v.voters)
