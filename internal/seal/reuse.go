@@ -107,15 +107,32 @@ func importRecords(b []byte) (files []dataset.File, err error) {
 // PieceChunks returns the last seal's piece size, while that is between a quarter of the one
 // wanted and twice it. Another size would have the publisher read, and every peer hash, all the data.
 func (l *Last) PieceChunks(wanted, chunkSize int) int {
-	slack := 4
+	slack := usualSlack
 	if l.format == sha256Format { // earlier releases chose far smaller pieces, and an upgrade must not cost a read of everything
 		slack = 32
 	}
-	if had := l.pieceSize / chunkSize; l.pieceSize%chunkSize == 0 && had <= 2*wanted && wanted <= slack*had {
+	return keptPieceChunks(l.pieceSize, wanted, chunkSize, slack)
+}
+
+// KeptPieceChunks is Last.PieceChunks for a caller that knows only the last seal's piece size, which is 0 if there was none.
+func KeptPieceChunks(lastSize, wanted, chunkSize int) int {
+	return keptPieceChunks(lastSize, wanted, chunkSize, usualSlack)
+}
+
+const usualSlack = 4
+
+func keptPieceChunks(lastSize, wanted, chunkSize, slack int) int {
+	if had := lastSize / chunkSize; lastSize%chunkSize == 0 && had <= 2*wanted && wanted <= slack*had {
 		return had
 	}
 	return wanted
 }
+
+// Files returns the entries of the seal's listing, in order of name.
+func (l *Last) Files() []dataset.File { return l.files }
+
+// Pieces returns the table's hashes of one of Files, end to end.
+func (l *Last) Pieces(file int) []byte { return l.table[l.starts[file]:l.starts[file+1]] }
 
 // Dropped names the plain files that the last seal has, and that a tree lacks.
 func (l *Last) Dropped(tree []dataset.File) (names []string) {
@@ -150,7 +167,7 @@ func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 		return nil
 	}
 	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && l.keptItsTime(i, e.File) && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
-		return l.table[l.starts[i]:l.starts[i+1]]
+		return l.Pieces(i)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 )
 
 const (
@@ -23,26 +24,31 @@ const (
 	batchMemory = 128 << 20
 )
 
-// table returns the hash of every piece, from the last seal or from open.
-func (s Subject) table(layout *dataset.Layout, format uint32, open func(dataset.File) (io.ReadCloser, error)) ([]byte, error) {
-	table, atOnce := make([]byte, layout.Pieces()*hashSize), vaultFiles
+// fillTable gets the hash of every piece, from the last seal or from open.
+func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error {
+	s, atOnce := h.subject, vaultFiles
 	if s.Folder != nil {
 		atOnce = max(localFiles, runtime.GOMAXPROCS(0))
 	}
-	h := newTableHasher(format, layout.PieceSize(), atOnce, open)
-	for i, f := range layout.Files {
-		if known := s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, layout.PieceSize()); known != nil || f.Size == 0 {
-			copy(entriesOf(table, layout, i), known)
-		} else if !h.add(f, entriesOf(table, layout, i)) {
+	if h.table = make([]byte, h.layout.Pieces()*hashSize); s.Last == nil {
+		h.Sums = make([]digest.Sum, len(h.Files))
+	}
+	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, open), digest.SumOf(nil)
+	for i, f := range h.Files {
+		var sum *digest.Sum
+		var known []byte
+		if s.Last != nil {
+			known = s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, h.layout.PieceSize())
+		} else if f.Mode.IsRegular() {
+			h.Sums[i], sum = empty, &h.Sums[i]
+		}
+		if known != nil || f.Size == 0 {
+			copy(h.Pieces(i), known)
+		} else if !hasher.add(f, h.Pieces(i), sum) {
 			break
 		}
 	}
-	return table, h.files.Wait()
-}
-
-func entriesOf(table []byte, layout *dataset.Layout, file int) []byte {
-	first, end := layout.FilePieces(file)
-	return table[first*hashSize : end*hashSize]
+	return hasher.files.Wait()
 }
 
 // A tableHasher fills in a seal's table, from many files at once and on all cores.
@@ -68,31 +74,50 @@ func newTableHasher(format uint32, pieceSize, files int, open func(dataset.File)
 	return h
 }
 
-// add starts to put a file's hashes in entries. It reports false if an earlier file has failed.
-func (h *tableHasher) add(f dataset.File, entries []byte) bool {
+// add starts to put a file's hashes in entries, and its digest in sum unless that is nil. It reports false if an earlier file has failed.
+func (h *tableHasher) add(f dataset.File, entries []byte, sum *digest.Sum) bool {
 	room := min(f.Size, h.batchSize)
 	if h.memory.Acquire(h.failed, room) != nil {
 		return false
 	}
-	h.files.Go(func() error {
+	h.files.Go(func() (err error) {
 		defer h.memory.Release(room)
-		return h.hashFile(f, entries)
+		if sum == nil {
+			return h.hashFile(f, entries, func(digest.Part) bool { return true })
+		}
+		*sum = digest.Join(f.Size, func(yield func(digest.Part) bool) { err = h.hashFile(f, entries, yield) })
+		return err
 	})
 	return true
 }
 
-func (h *tableHasher) hashFile(f dataset.File, entries []byte) error {
+// hashFile yields the parts of the file's digest in order. It checks the file's end before it yields the last.
+func (h *tableHasher) hashFile(f dataset.File, entries []byte, yield func(digest.Part) bool) error {
 	file, err := h.open(f)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var hashing sync.WaitGroup
-	defer hashing.Wait()
+	var hashing []chan []digest.Part // the batches that helpers have, in order
+	defer func() {
+		for _, batch := range hashing {
+			<-batch
+		}
+	}()
+	pass := func(parts []digest.Part) {
+		for _, part := range parts {
+			yield(part) // digest.Join stops only at the last
+		}
+	}
+	awaitAllBut := func(n int) {
+		for ; len(hashing) > n; hashing = hashing[1:] {
+			pass(<-hashing[0])
+		}
+	}
 	changed := func() error {
 		return fmt.Errorf("%q changed size while it was being sealed; seal it once it is complete", f.Name)
 	}
-	for offset := int64(0); offset < f.Size; offset += h.batchSize {
+	for offset := int64(0); ; offset += h.batchSize {
 		if err := h.failed.Err(); err != nil {
 			return err
 		}
@@ -107,31 +132,37 @@ func (h *tableHasher) hashFile(f dataset.File, entries []byte) error {
 		} else if err != nil {
 			return err
 		}
-		if offset+h.batchSize >= f.Size {
-			h.hashBatch(f.Size, offset, batch, entries)
-			break
+		if offset+h.batchSize < f.Size {
+			h.helpers <- struct{}{}
+			parts := make(chan []digest.Part, 1)
+			go func() {
+				parts <- h.hashBatch(f.Size, offset, batch, entries)
+				<-h.helpers
+			}()
+			hashing = append(hashing, parts)
+			awaitAllBut(2 * cap(h.helpers))
+			continue
 		}
-		h.helpers <- struct{}{}
-		hashing.Go(func() {
-			h.hashBatch(f.Size, offset, batch, entries)
-			<-h.helpers
-		})
+		if _, err := io.ReadFull(file, make([]byte, 1)); err == nil {
+			return changed()
+		} else if err != io.EOF {
+			return err
+		}
+		last := h.hashBatch(f.Size, offset, batch, entries)
+		awaitAllBut(0)
+		pass(last)
+		return nil
 	}
-	if _, err := io.ReadFull(file, make([]byte, 1)); err == nil {
-		return changed()
-	} else if err != io.EOF {
-		return err
-	}
-	return nil
 }
 
-func (h *tableHasher) hashBatch(fileSize, offset int64, batch, entries []byte) {
+func (h *tableHasher) hashBatch(fileSize, offset int64, batch, entries []byte) (parts []digest.Part) {
 	for piece := range slices.Chunk(batch, h.pieceSize) {
-		sum := hashPiece(h.format, fileSize, offset, piece)
+		sum, part := hashPiece(h.format, fileSize, offset, piece)
 		copy(entries[offset/int64(h.pieceSize)*hashSize:], sum[:])
-		offset += int64(len(piece))
+		offset, parts = offset+int64(len(piece)), append(parts, part)
 	}
 	if int64(len(batch)) == h.batchSize {
 		h.batches.Put(&batch)
 	}
+	return parts
 }

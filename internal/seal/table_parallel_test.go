@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 )
 
 func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
@@ -17,16 +18,23 @@ func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
 	rand.NewChaCha8([32]byte{}).Read(data)
 	h := newTableHasher(Format, pieceSize, 3, func(f dataset.File) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data[:f.Size])), nil })
 	var got, want [][]byte
+	sums := map[int64]*digest.Sum{}
 	for _, size := range []int64{3*batchBytes + 7, 1, 2 * batchBytes, batchBytes + 1, pieceSize} {
 		var entries []byte
 		for offset := int64(0); offset < size; offset += pieceSize {
-			sum := hashPiece(Format, size, offset, data[offset:min(offset+pieceSize, size)])
+			sum, _ := hashPiece(Format, size, offset, data[offset:min(offset+pieceSize, size)])
 			entries = append(entries, sum[:]...)
 		}
 		got, want = append(got, make([]byte, len(entries))), append(want, entries)
-		h.add(dataset.File{Size: size}, got[len(got)-1])
+		sums[size] = new(digest.Sum)
+		h.add(dataset.File{Size: size}, got[len(got)-1], sums[size])
 	}
 	if err := h.files.Wait(); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Errorf("the tables differ, with the error %v", err)
+	}
+	for size, sum := range sums {
+		if *sum != digest.SumOf(data[:size]) {
+			t.Errorf("the digest of %d bytes is wrong", size)
+		}
 	}
 }

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"mete/internal/publish"
+	"mete/internal/repo"
+	"mete/internal/source"
+)
+
+func init() { commands = append(commands, publishCommand) }
+
+type publishFlags struct {
+	repositoryFlags
+	publish.Options
+	cut    sealFlags
+	dryRun bool
+}
+
+func publishCommand() *cobra.Command {
+	var p publishFlags
+	cmd := &cobra.Command{
+		Use:   "publish DIR URL --as NAME",
+		Short: "Put a folder in a repository as a named release, and point the fleet at it",
+		Long: `Publish uploads what the repository at URL lacks of DIR, seals the release, and then
+points the fleet at it. Nodes follow with --release current.
+
+URL is a folder, or a prefix on S3, Google or Azure. It must be a repository, or
+empty. Any web server can serve such a folder.
+
+Nothing that a release uses is ever overwritten, so nodes may sync meanwhile. If
+publish is stopped, the same command resumes. A NAME is never given to other
+content, and publishing the same content under it again only moves the pointer.
+
+The repository remembers --peers and --chunk-size for the next release.`,
+		Example: `  mete publish ./ref s3://archive/ref/ --as 2027-01-09 --peers 800
+  mete publish ./ref s3://archive/ref/ --as 2027-01-10 --dry-run
+  mete publish ./ref /srv/www/ref/ --as 2027-01-10 --no-switch`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := p.check(cmd, args[0], args[1]); err != nil {
+				return err
+			}
+			return p.change(cmd, args[1], func(ctx context.Context, r *publish.Repository) (report, error) {
+				if p.dryRun {
+					preview, err := r.Preview(ctx, p.Options)
+					return func(w io.Writer) error { return p.showPreview(w, preview) }, err
+				}
+				result, err := r.Publish(ctx, p.Options)
+				return func(w io.Writer) error { return p.showResult(w, result) }, err
+			})
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&p.Name, "as", "", "the release's `NAME`, of letters, digits, '.', '_' and '-'")
+	// These two choose what the command does, and gain no speed. See journal/repository.md.
+	f.BoolVar(&p.dryRun, "dry-run", false, "write nothing, and name each added, changed and removed file, with what the fleet would read")
+	f.BoolVar(&p.NoSwitch, "no-switch", false, "list the release, but leave the fleet where it is")
+	// Off by default, as for 'mete seal': what lies outside DIR may be private. It gains no speed. See journal/manifest.md.
+	f.BoolVar(&p.CopyUnsafeLinks, "copy-unsafe-links", false, "publish what a link leads to, and not the link, if it is absolute or leaves DIR")
+	p.cut.register(f)
+	p.repositoryFlags.register(f)
+	return cmd
+}
+
+func (p *publishFlags) check(cmd *cobra.Command, dir, rawURL string) error {
+	if p.Name == "" {
+		return usagef("--as NAME is needed")
+	} else if err := repo.CheckName(p.Name); err != nil {
+		return usagef("--as: %w", err)
+	} else if strings.Contains(dir, "://") {
+		return usagef("DIR must be a folder on this machine, and comes before URL")
+	} else if path, ok := source.LocalPath(rawURL); ok && overlap(dir, path) {
+		return usagef("the repository %s overlaps %s; put it elsewhere", path, dir)
+	}
+	if p.Dir, p.PieceSize = dir, p.cut.pieceSize; cmd.Flags().Changed("peers") {
+		p.Peers = p.cut.peers
+	}
+	if cmd.Flags().Changed("chunk-size") {
+		p.ChunkSize = p.cut.chunkSize
+	}
+	return p.cut.check()
+}
+
+// A publishedLine is the last line of publish --json.
+type publishedLine struct {
+	releaseLine
+	Uploaded int64  `json:"uploaded"`
+	DryRun   bool   `json:"dryRun,omitempty"`
+	Reads    *int64 `json:"reads,omitempty"`
+}
+
+func (p *publishFlags) showResult(w io.Writer, r publish.Result) error {
+	if p.json {
+		return printJSON(w, publishedLine{releaseLine: lineOf(r.Release, r.Current), Uploaded: r.Uploaded})
+	}
+	next := "It is the current release."
+	if !r.Current {
+		next = fmt.Sprintf("To point the fleet at it, run 'mete release URL %s'.", p.Name)
+	}
+	_, err := fmt.Fprintf(w, "Published %s: %s, of which %s was uploaded.\nIts digest is %s.\n%s\n", p.Name, contents(r.Release), size(r.Uploaded), r.Release.Digest, next)
+	return err
+}
+
+func contents(r repo.Release) string {
+	if r.Files == 1 {
+		return size(r.Bytes) + " in 1 file"
+	}
+	return fmt.Sprintf("%s in %s files", size(r.Bytes), humanize.Comma(int64(r.Files)))
+}
+
+func (p *publishFlags) showPreview(w io.Writer, v publish.Preview) (err error) {
+	counts := map[string]int{}
+	for _, c := range v.Changes {
+		if counts[c.Kind]++; p.json {
+			err = cmp.Or(err, printJSON(w, c))
+		} else {
+			fmt.Fprintf(w, "%-7s  %8s, %8s to read  %s\n", c.Kind, size(c.Bytes), size(c.Reads), oneLine(c.Path))
+		}
+	}
+	if p.json {
+		return cmp.Or(err, printJSON(w, publishedLine{lineOf(v.Release, v.Current), v.Uploaded, true, &v.Reads}))
+	}
+	against := "There is no current release"
+	if v.Against != "" {
+		against = "Compared with " + v.Against
+	}
+	_, err = fmt.Fprintf(w, "%s: %d added, %d changed, %d removed.\n%s has %s. Publishing it would upload %s, and the fleet would read about %s of data from the vault.\nNothing was written.\n",
+		against, counts["added"], counts["changed"], counts["removed"], p.Name, contents(v.Release), size(v.Uploaded), size(v.Reads))
+	return err
+}
+
+// oneLine is escaped for a name, which must not seem to be two.
+func oneLine(name string) string { return strings.ReplaceAll(escaped(name), "\n", `\n`) }

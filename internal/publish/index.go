@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"mete/internal/dataset"
+	"mete/internal/repo"
+)
+
+// An index lists a release as gzipped text, so that a user can get its files back without mete, and a forget can tell which
+// objects are in use. Each entry has a line, in order of path, after one for the top folder, whose path is ".". Tabs part the fields:
+//
+//	f  MODE  MTIME  SIZE  KEY  OFFSET  PATH           a file; KEY is "-" if it is empty
+//	d  MODE  MTIME  0     -    0       PATH           a folder
+//	l  0     MTIME  0     -    0       PATH  TARGET   a symbolic link
+//
+// MODE is octal, and MTIME is in seconds since 1970. In PATH and TARGET a backslash, a tab and a newline are \\, \t and \n.
+
+var escaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`)
+
+const noKey = "-"
+
+// encodeIndex takes files whose Objects are their places.
+func encodeIndex(top fs.FileMode, files []dataset.File) []byte {
+	var zipped bytes.Buffer
+	z, _ := gzip.NewWriterLevel(&zipped, gzip.BestSpeed) // the level is valid, and memory takes every write
+	w := bufio.NewWriterSize(z, 1<<16)
+	line := func(f dataset.File) {
+		kind := "f\t"
+		if f.Mode.IsDir() {
+			kind = "d\t"
+		} else if !f.Mode.IsRegular() {
+			kind = "l\t"
+		}
+		key, offset, placed := strings.Cut(f.Object, "@")
+		if !placed {
+			key, offset = noKey, "0"
+		}
+		b := append(w.AvailableBuffer(), kind...)
+		b = append(strconv.AppendUint(b, uint64(f.Mode.Perm()), 8), '\t')
+		b = append(strconv.AppendInt(b, f.ModTime/1e9, 10), '\t')
+		b = append(strconv.AppendInt(b, f.Size, 10), '\t')
+		b = append(append(append(append(b, key...), '\t'), offset...), '\t')
+		if b = append(b, escaper.Replace(f.Name)...); kind == "l\t" {
+			b = append(append(b, '\t'), escaper.Replace(f.Link.String())...)
+		}
+		w.Write(append(b, '\n'))
+	}
+	line(dataset.File{Name: ".", Mode: fs.ModeDir | top})
+	for _, f := range files {
+		line(f)
+	}
+	w.Flush()
+	z.Close()
+	return zipped.Bytes()
+}
+
+// places has the offsets at which some releases' files begin in each object.
+type places map[repo.Key][]int64
+
+// parseIndex returns the places that an index names.
+func parseIndex(key repo.Key, zipped []byte) (places, error) {
+	damaged := fmt.Errorf("%w: %s cannot be read", repo.ErrDamaged, key)
+	z, err := gzip.NewReader(bytes.NewReader(zipped))
+	if err != nil {
+		return nil, damaged
+	}
+	found, lines, last := places{}, bufio.NewScanner(z), repo.Key(noKey)
+	for lines.Scan() {
+		var fields [6][]byte
+		rest, ok := lines.Bytes(), true
+		for i := range fields {
+			fields[i], rest, ok = bytes.Cut(rest, []byte{'\t'})
+		}
+		if string(fields[4]) != string(last) {
+			last = repo.Key(fields[4])
+		}
+		offset, err := strconv.ParseInt(string(fields[5]), 10, 64)
+		if !ok || err != nil {
+			return nil, damaged
+		} else if last != noKey {
+			found[last] = append(found[last], offset)
+		}
+	}
+	if lines.Err() != nil {
+		return nil, damaged
+	}
+	return found, nil
+}

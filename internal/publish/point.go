@@ -1,0 +1,49 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+
+	"mete/internal/repo"
+)
+
+// Point makes a listed release the current one, and ends any roll-out. With a glob it starts a roll-out to the nodes that match instead.
+func (r *Repository) Point(ctx context.Context, name, glob string) (release repo.Release, err error) {
+	edit := func(s *state) (err error) {
+		release, err = s.list.Find(name)
+		switch {
+		case err != nil:
+			return err
+		case glob == "":
+			r.move(s, &release, nil)
+		case s.Current != nil && s.Current.Name == name:
+			return fmt.Errorf("%q is the current release, so every node has it; to call off a roll-out, leave out --to", name)
+		default:
+			r.move(s, s.Current, &repo.Rollout{Release: release, To: glob})
+		}
+		return nil
+	}
+	if err := r.rehearse(ctx, edit); err != nil {
+		return release, err
+	}
+	_, err = r.change(ctx, edit)
+	return release, err
+}
+
+// rehearse tries an edit on a copy of the state, and then tests the store. So a command that is refused writes nothing.
+func (r *Repository) rehearse(ctx context.Context, edit func(*state) error) error {
+	s, err := r.load(ctx)
+	if err != nil {
+		return err
+	} else if s.readOnly != nil {
+		return s.readOnly
+	} else if err := edit(s); err != nil {
+		return err
+	}
+	return r.probe(ctx)
+}
+
+// move sets what the pointer names. The clock lets a repository that is made anew, or restored from a backup, outrank the old one.
+func (r *Repository) move(s *state, current *repo.Release, rollout *repo.Rollout) {
+	s.Current, s.Rollout, s.Serial = current, rollout, max(s.Serial+1, r.Now().UnixMilli())
+}

@@ -1,0 +1,307 @@
+package publish
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/repo"
+	"mete/internal/repo/storage"
+)
+
+// Options say what to publish.
+type Options struct {
+	Dir, Name string
+	// NoSwitch lists the release, and leaves the pointer as it is.
+	NoSwitch        bool
+	CopyUnsafeLinks bool
+	// Peers and ChunkSize are 0 for those of the last release. PieceSize is 0 for one that suits them.
+	Peers, ChunkSize, PieceSize int
+}
+
+// A Result is what a publish did, or would do.
+type Result struct {
+	Release repo.Release
+	// Uploaded counts the bytes of data that the repository lacked.
+	Uploaded int64
+	// Current says whether the pointer names the release as the current one.
+	Current bool
+}
+
+// Publish uploads what the repository lacks of a folder, lists the release, and moves the pointer to it. It makes the repository
+// if the store is empty. If it fails or is killed, no listed release is harmed, and another call uses what this one has uploaded.
+func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
+	t, s, err := r.survey(ctx, o)
+	if err != nil {
+		return Result{}, err
+	}
+	r.guardFolder(t)
+	if err := r.probe(ctx); err != nil {
+		return Result{}, err
+	} else if err := r.create(ctx, s); err != nil {
+		return Result{}, err
+	}
+	for {
+		if result, err := r.attempt(ctx, t, o); err != errOvertaken && err != errNewEpoch {
+			return result, err
+		}
+	}
+}
+
+// survey reads the folder, after the checks that need no file to be read. It writes nothing.
+func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, error) {
+	if err := repo.CheckName(o.Name); err != nil {
+		return nil, nil, err
+	}
+	s, err := r.loadOrEmpty(ctx)
+	if err != nil {
+		return nil, nil, err
+	} else if s.readOnly != nil {
+		return nil, nil, s.readOnly
+	}
+	t, err := r.scan(o)
+	if err == nil {
+		err = r.hash(ctx, t, o, s.list.Cut)
+	}
+	if err == nil {
+		err = s.checkName(t.release)
+	}
+	return t, s, err
+}
+
+// guardFolder keeps a new repository in a folder as private as the data. Whoever can read a repository can read all of it.
+func (r *Repository) guardFolder(t *tree) {
+	folder, isFolder := r.Store.(*storage.Folder)
+	if name := t.private(); isFolder && name != "" {
+		if folder.Private = true; folder.Open() {
+			r.Log.Warn("other users may not read all of the data, but they can read all of the repository; close its folder if that matters", "such_as", name)
+		}
+	}
+}
+
+// checkName refuses a release whose name has been given to other content.
+func (s *state) checkName(release repo.Release) error {
+	had := s.list.Forgotten[release.Name]
+	if listed, err := s.list.Find(release.Name); err == nil {
+		had = listed.Content
+	}
+	if cmp.Or(had, release.Content) != release.Content {
+		return fmt.Errorf("the name %q has been given to a release with other files, modes or links, and a name is never used again; choose another", release.Name)
+	}
+	return nil
+}
+
+// errNewEpoch means that a forget has come between a plan and its use, and may delete objects that the plan counts on.
+var errNewEpoch = errors.New("a release has been forgotten meanwhile")
+
+// A plan is one way to put a tree in the repository. It holds only in the epoch of its state.
+type plan struct {
+	*state
+	layout
+	stored  map[string]storage.Object
+	catalog []object
+	// listed is the release of the same name and content, if there is one. whole says that the store has all its objects.
+	listed *repo.Release
+	whole  bool
+}
+
+func (r *Repository) plan(ctx context.Context, t *tree, s *state) (p *plan, err error) {
+	if err := s.checkName(t.release); err != nil {
+		return nil, err
+	}
+	p = &plan{state: s}
+	if p.stored, err = r.listObjects(ctx); err != nil {
+		return nil, err
+	}
+	if listed, err := s.list.Find(t.release.Name); err == nil {
+		p.listed = &listed
+		if p.whole, err = r.isWhole(ctx, p, listed); err != nil || p.whole {
+			return p, err
+		}
+	}
+	if p.catalog, err = r.readCatalogs(ctx, s); err != nil {
+		return nil, err
+	}
+	p.layout = t.place(p.catalog, p.stored, s.Epoch)
+	return p, nil
+}
+
+func (r *Repository) isWhole(ctx context.Context, p *plan, release repo.Release) (bool, error) {
+	used, err := r.readIndex(ctx, p.state, release)
+	if errors.Is(err, repo.ErrDamaged) && has(p.stored, release.Index) { // the repair may need its key
+		return false, fmt.Errorf("%w; delete it, and run this again", err)
+	} else if errors.Is(err, repo.ErrDamaged) {
+		return false, nil
+	}
+	whole := has(p.stored, release.Seal)
+	for key := range used {
+		whole = whole && has(p.stored, key)
+	}
+	return whole, err
+}
+
+func (r *Repository) readIndex(ctx context.Context, s *state, release repo.Release) (places, error) {
+	b, err := r.readMeta(ctx, s, release.Index)
+	if err != nil {
+		return nil, err
+	}
+	return parseIndex(release.Index, b)
+}
+
+// attempt publishes by one plan.
+func (r *Repository) attempt(ctx context.Context, t *tree, o Options) (Result, error) {
+	s, err := r.load(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	p, err := r.plan(ctx, t, s)
+	if err != nil {
+		return Result{}, err
+	}
+	var entered *repo.Release
+	if !p.whole {
+		if entered, err = r.enterAndUpload(ctx, t, p); err != nil {
+			return Result{}, err
+		}
+	}
+	r.Progress.begin("finishing", 0)
+	result := Result{Uploaded: p.size()}
+	s, err = r.change(ctx, func(s *state) (err error) {
+		result.Release, err = r.finish(s, t, p, entered, o.NoSwitch)
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	result.Current = s.Current != nil && s.Current.Name == o.Name
+	r.deleteAll(ctx, p.spentTemps()) // or else a forget does
+	return result, nil
+}
+
+// enterAndUpload enters the release as unfinished, which keeps any forget from its objects, and then uploads those that are new.
+func (r *Repository) enterAndUpload(ctx context.Context, t *tree, p *plan) (*repo.Release, error) {
+	r.Progress.begin("sealing", 0)
+	var sealed bytes.Buffer
+	var sealing errgroup.Group
+	sealing.Go(func() error { return t.Write(&sealed) })
+	index := encodeIndex(t.subject.TopMode, t.Files)
+	added, joined := p.fresh, []repo.Key(nil)
+	if len(p.list.Catalogs) >= mostCatalogs {
+		added, joined = distinct(p.catalog, p.fresh), p.list.Catalogs
+	}
+	catalog := encodeCatalog(added)
+	if err := sealing.Wait(); err != nil {
+		return nil, err
+	}
+	release, catalogKey := t.release, repo.MetaKey(repo.CatalogKind, p.Epoch, catalog)
+	release.Seal, release.Index = repo.MetaKey(repo.SealKind, p.Epoch, sealed.Bytes()), repo.MetaKey(repo.IndexKind, p.Epoch, index)
+	release.Time = r.Now().UTC().Truncate(time.Second)
+	if err := p.checkKeysAreFree(release.Seal, release.Index, catalogKey); err != nil {
+		return nil, err
+	} else if err := r.writeMeta(ctx, release.Index, index); err != nil {
+		return nil, err
+	}
+	if len(added) > 0 {
+		if err := r.writeMeta(ctx, catalogKey, catalog); err != nil {
+			return nil, err
+		}
+	}
+	_, err := r.change(ctx, func(s *state) error {
+		if s.Epoch != p.Epoch {
+			return errNewEpoch
+		}
+		l := &s.list
+		if !slices.ContainsFunc(l.Unfinished, sameObjects(release)) {
+			l.Unfinished = append(l.Unfinished, release)
+		}
+		if len(added) > 0 {
+			l.Catalogs = append(slices.DeleteFunc(l.Catalogs, func(key repo.Key) bool { return key == catalogKey || slices.Contains(joined, key) }), catalogKey)
+		}
+		return s.checkName(release)
+	})
+	if err != nil {
+		return nil, err
+	}
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.Go(func() error { return r.writeMeta(ctx, release.Seal, sealed.Bytes()) })
+	uploads.Go(func() error { return r.upload(ctx, t, p.layout) })
+	return &release, uploads.Wait()
+}
+
+func sameObjects(a repo.Release) func(repo.Release) bool {
+	return func(b repo.Release) bool { return a.Name == b.Name && a.Seal == b.Seal && a.Index == b.Index }
+}
+
+func named(name string) func(repo.Release) bool {
+	return func(r repo.Release) bool { return r.Name == name }
+}
+
+// checkKeysAreFree refuses to count on an object that has the wrong size. It could not be replaced, as no object is ever overwritten.
+func (p *plan) checkKeysAreFree(keys ...repo.Key) error {
+	for _, o := range p.fresh {
+		keys = append(keys, o.key)
+	}
+	for _, key := range keys {
+		if o, listed := p.stored[string(key)]; listed && !has(p.stored, key) {
+			return fmt.Errorf("%w: %s has %d bytes, and not the %d in its name; delete it, and run this again", repo.ErrDamaged, key, o.Size, key.Size())
+		}
+	}
+	return nil
+}
+
+// finish lists the release that was entered and uploaded, or with none finds the one that was listed, and moves the pointer.
+func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, noSwitch bool) (repo.Release, error) {
+	l, name := &s.list, t.release.Name
+	if err := s.checkName(t.release); err != nil {
+		return repo.Release{}, err
+	}
+	guarded := entered != nil && slices.ContainsFunc(l.Unfinished, sameObjects(*entered))
+	at := slices.IndexFunc(l.Releases, named(name))
+	switch {
+	case at < 0 && entered == nil:
+		return repo.Release{}, errNewEpoch
+	case at < 0 && !guarded:
+		return repo.Release{}, fmt.Errorf("%q was forgotten while it was being published; run this again to publish it", name)
+	case at < 0:
+		at, l.Releases = len(l.Releases), append(l.Releases, *entered)
+		delete(l.Forgotten, name)
+	case guarded && p.listed != nil: // the listed release had lost some objects
+		l.Releases[at].Seal, l.Releases[at].Index = entered.Seal, entered.Index
+		for _, pointed := range s.Named() {
+			if pointed.Name == name {
+				*pointed = l.Releases[at]
+				r.move(s, s.Current, s.Rollout)
+			}
+		}
+	}
+	if entered != nil {
+		l.Cut = t.cut
+	}
+	if guarded { // so the name is settled, and other uploads of it are of no use
+		l.Unfinished = slices.DeleteFunc(l.Unfinished, named(name))
+	}
+	if !noSwitch {
+		r.move(s, &l.Releases[at], nil)
+	}
+	return l.Releases[at], nil
+}
+
+// spentTemps returns what killed commands left of the objects that now exist.
+func (p *plan) spentTemps() (keys []string) {
+	made := map[string]bool{}
+	for _, o := range p.fresh {
+		made[string(o.key)] = true
+	}
+	for key, o := range p.stored {
+		if of := repo.Key(o.TempOf); of.Valid() && (made[o.TempOf] || has(p.stored, of)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,139 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/digest"
+	"mete/internal/repo"
+	"mete/internal/seal"
+)
+
+// defaultPeers is the size of the fleet that a new repository cuts its pieces for.
+const defaultPeers = 1000
+
+// A tree is the publisher's folder, as it was when it was read.
+type tree struct {
+	folder  *seal.Folder
+	subject seal.Subject
+	cut     repo.Cut
+	// release lacks its time and its objects.
+	release repo.Release
+	// Hashed is nil until hash has been called.
+	*seal.Hashed
+}
+
+// scan walks the folder, and reads no file.
+func (r *Repository) scan(o Options) (*tree, error) {
+	r.Progress.begin("scanning", 0)
+	folder, err := seal.Scan(o.Dir, seal.ScanOptions{CopyUnsafeLinks: o.CopyUnsafeLinks})
+	if err != nil {
+		return nil, err
+	} else if folder.TopMode() == 0 {
+		return nil, fmt.Errorf("%s is a file, and a release is a folder; put it in one, and publish that", o.Dir)
+	}
+	t := &tree{folder: folder, subject: seal.Subject{Folder: folder, TopMode: folder.TopMode(), Offline: true}, release: repo.Release{Name: o.Name}}
+	if t.subject.Notes, t.subject.Listed, err = folder.OfflineNotes(); err != nil {
+		return nil, err
+	}
+	t.subject.Notes.Hidden = nil // nobody lists a repository
+	for _, name := range slices.Sorted(maps.Keys(folder.Unread)) {
+		return nil, fmt.Errorf("%q lies behind a link and cannot be read, so the release would lack it: %w", name, folder.Unread[name])
+	}
+	for _, f := range t.subject.Listed {
+		if f.Mode.IsRegular() {
+			t.release.Files, t.release.Bytes = t.release.Files+1, t.release.Bytes+f.Size
+		}
+	}
+	if t.release.Files == 0 {
+		return nil, fmt.Errorf("%s has no files; check that its file system is mounted", o.Dir)
+	}
+	r.warnOf(slices.DeleteFunc(slices.Clone(folder.Skipped), func(name string) bool { return dataset.HasName(t.subject.Listed, name) }),
+		"some entries are left out, since they are not files, folders or links that lead to any")
+	r.warnOf(folder.Outward, "some links may lead out of the folder, and nodes get them as links; to publish what they lead to, add --copy-unsafe-links")
+	r.warnOf(folder.Unseen, "some folders behind links lead in a circle, and are left out")
+	return t, nil
+}
+
+func (r *Repository) warnOf(names []string, warning string) {
+	if len(names) > 0 {
+		r.Log.Warn(warning, "count", len(names), "first", names[:min(len(names), 10)])
+	}
+}
+
+// hash reads every file. The pieces keep their size if they can, so that nodes find them in the release that they have.
+func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut) (err error) {
+	t.cut = repo.Cut{Peers: cmp.Or(o.Peers, last.Peers, defaultPeers), ChunkSize: cmp.Or(o.ChunkSize, last.ChunkSize, dataset.DefaultChunkSize)}
+	chunk := t.cut.ChunkSize
+	pieceChunks := seal.KeptPieceChunks(last.PieceSize, seal.PieceChunksFor(t.subject.Listed, t.cut.Peers, chunk), chunk)
+	if o.PieceSize > 0 {
+		pieceChunks = max(o.PieceSize/chunk, 1)
+	}
+	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
+	step := r.Progress.begin("reading", t.release.Bytes)
+	t.Hashed, err = seal.Hash(t.subject, func(f dataset.File) (io.ReadCloser, error) {
+		file, err := t.folder.Open(f.Name)
+		return &watched{file, ctx, step}, err
+	})
+	if err != nil {
+		return err
+	}
+	if changed, err := t.folder.Changed(); err != nil {
+		return err
+	} else if changed {
+		return fmt.Errorf("%s changed while it was being read; publish it once it is complete", o.Dir)
+	}
+	sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
+	t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
+	return nil
+}
+
+// contentOf returns repo.Release.Content. A later mete must give the same, or it would refuse to publish a name again.
+func contentOf(sum digest.Sum, top fs.FileMode, files []dataset.File) string {
+	h := digest.NewHash()
+	fmt.Fprintf(h, "%s %o\n", sum, uint32(top))
+	dataset.WriteInBatches(h, files, func(b []byte, batch []dataset.File) []byte {
+		for _, f := range batch {
+			b = append(append(append(append(b, f.Name...), 0), f.Link.String()...), 0)
+			b = append(b, f.Mode.String()...)
+		}
+		return b
+	})
+	return digest.Sum(h.Sum(nil)).String()
+}
+
+// private returns a file or folder that other users may not read, or "" if there is none. The top folder is ".".
+func (t *tree) private() string {
+	const othersRead, othersEnter = 0o004, 0o001
+	if t.subject.TopMode&othersEnter == 0 {
+		return "."
+	}
+	for _, f := range t.Files {
+		if f.Mode.IsRegular() && f.Mode&othersRead == 0 || f.Mode.IsDir() && f.Mode&othersEnter == 0 {
+			return f.Name
+		}
+	}
+	return ""
+}
+
+// A watched file counts what is read of it, and fails once its context has ended.
+type watched struct {
+	io.ReadCloser
+	ctx  context.Context
+	step *Step
+}
+
+func (w *watched) Read(buf []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := w.ReadCloser.Read(buf)
+	w.step.Done.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,64 @@
+// Package storage writes to the places where a repository can lie: a folder, S3, Google Cloud Storage and Azure.
+// Each offers the same few operations, and none of them knows a repository's layout.
+package storage
+
+import (
+	"context"
+	"errors"
+	"io"
+)
+
+// A Store holds objects below one prefix. It is safe for concurrent use, by many processes on many machines.
+// Keys are relative to the prefix, and have slashes. An object appears whole or not at all.
+type Store interface {
+	// Read returns an object and its version, or ErrAbsent.
+	Read(ctx context.Context, key string) (data []byte, version string, err error)
+	// Create writes an object of the given size unless the key is taken, which is ErrCondition. If body fails, no object appears.
+	Create(ctx context.Context, key string, size int64, body io.Reader) error
+	// Swap writes a small object if the key still has a version, or with "" if there is no such object. Otherwise it returns ErrCondition.
+	// The key must never have had the same data before. The write is durable on return, and never before the
+	// objects that this Store has created or listed. After any other error it may or may not have happened.
+	Swap(ctx context.Context, key, version string, data []byte) error
+	// List calls visit for each object, one call at a time and in no order, until visit fails.
+	List(ctx context.Context, visit func(Object) error) error
+	// Delete removes an object, if it is there.
+	Delete(ctx context.Context, key string) error
+}
+
+// An Object is an entry of a Store's listing.
+type Object struct {
+	Key  string
+	Size int64
+	// TempOf, if not empty, says that this is no object but a temporary file, which a Create or a Swap of that key is using or has left.
+	// To delete one of a Create harms nothing but that call. One of a Swap must be left alone.
+	TempOf string
+}
+
+var (
+	// ErrAbsent means that there is no such object.
+	ErrAbsent = errors.New("there is no such object")
+	// ErrCondition means that a write was refused because its condition did not hold.
+	ErrCondition = errors.New("the object is not as the write expected")
+	// ErrTransient marks an error after which the same call may succeed.
+	ErrTransient = errors.New("the store failed, but may recover")
+)
+
+const (
+	leastPart = 8 << 20
+	// mostParts is below the limit of S3, which has the lowest.
+	mostParts = 9_000
+	// partsMemory bounds the parts of one object that are in flight, unless two alone are larger.
+	partsMemory = 64 << 20
+)
+
+// parts returns the size of the parts in which an object is uploaded, and how many are sent at once.
+func parts(size int64) (partSize int64, atOnce int) {
+	partSize = max(leastPart, (size/mostParts>>20+1)<<20)
+	return partSize, int(max(partsMemory/partSize, 2))
+}
+
+// MemoryFor returns about how many bytes a Create of an object of this size keeps in memory.
+func MemoryFor(size int64) int64 {
+	partSize, atOnce := parts(size)
+	return min(size, partSize*int64(atOnce+2))
+}
