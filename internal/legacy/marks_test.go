@@ -219,16 +219,17 @@ func TestEachOldMarkBecomesTheEvidenceThatItShows(t *testing.T) {
 		{"a piece that some peer read once", []change{hashed, crashRule}, func(s *oldState) { s.journal(entry("re"), s.settled()) }, "told guarded exposed forgeable"},
 
 		{"a piece that the seal settled", []change{sealed}, func(s *oldState) { s.journal(s.settled()) }, "sealed guarded"},
-		{"a read before the table came", []change{sealed}, func(s *oldState) { s.journal(s.read(), s.settled()) }, "read by p0 guarded unpinned"},
+		{"a read before the table came", []change{sealed}, func(s *oldState) { s.journal(s.read(), s.settled()) }, "read by p0 guarded"},
 		{"a read that the table bears out", []change{sealed}, func(s *oldState) {
 			s.journal(s.read(), s.settled())
 			check(s, os.WriteFile(s.folder.Path(state.SealTable), s.root(), 0o600))
-		}, "read by p0 guarded unpinned; sealed guarded"},
+		}, "read by p0 guarded; sealed guarded"},
 		{"a misfit", []change{sealed}, func(s *oldState) { s.journal(entry("rpw\x00")) }, "CONTRADICTED"},
 		{"a misfit by another member's word", []change{sealed}, func(s *oldState) { s.journal(entry("rpm\x01")) }, ""},
 		{"a misfit in the first releases", []change{sealed, of0790001}, func(s *oldState) { s.journal(entry("rpm\x01")) }, "CONTRADICTED"},
 
 		{"a spot check", nil, func(s *oldState) { s.journal(spotCheck, entry("rt", number(0), number(1))) }, "read by p0 chunk twice partial"},
+		{"a spot check under a seal", []change{sealed}, func(s *oldState) { s.journal(spotCheck) }, "read by p0 chunk guarded partial unpinned"},
 		{"a spot check that was let go", nil, func(s *oldState) { s.journal(spotCheck, entry("rf", number(0), number(1))) }, ""},
 		{"an own run", nil, func(s *oldState) { s.journal(secondChunk("R")) }, "read chunk"},
 		{"a borrowed run", nil, func(s *oldState) { s.journal(borrowed, secondChunk("r")) }, "voted chunk"},

@@ -123,7 +123,7 @@ func (j *oldJob) addSettled(piece int, root dataset.Hash) {
 
 // ownRead is the evidence of a read that this disk has on record. It names its reader only if this very job made it, or votes have borne it out.
 func (j *oldJob) ownRead(r ownRead) facts.Evidence {
-	why := facts.Evidence{Kind: facts.Read, Unpinned: len(j.SealPages) > 0}
+	why := facts.Evidence{Kind: facts.Read}
 	if !r.takenOver && !r.rootless {
 		why.Reader.Name = j.reader
 	}
@@ -292,6 +292,7 @@ func (j *oldJob) add(e dataset.Extent, hasher job.Hasher, hash dataset.Hash, why
 	}
 	why.At, why.Job, why.Seal, why.Origin, why.Exposed = j.common.At, j.common.Job, j.common.Seal, j.common.Origin, j.common.Exposed
 	why.Forgeable = why.Forgeable || hasher.Kind == job.XXH3
+	why.Unpinned = why.Partial && len(j.SealPages) > 0
 	why.Mirrored = j.Mirrored && f.Checksum.Trusted()
 	why.Guarded = !j.Unguarded(e.File) && (j.Rule == job.Seal || len(j.SealPages) == 0) // the direct rule holds each read to its seal at once
 	if renamed := j.renamed[e.File] || j.allRenamed && f.Checksum.Trusted(); renamed && !j.finished && why.Kind != facts.Read {
