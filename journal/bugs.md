@@ -495,7 +495,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [failed-rekey-retires-key](bug-failed-rekey-retires-key.md): On a full disk, `mete fleet rekey` retired the key that the roster still named
 - [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
 - [fallback-page-passes-for-marker](bug-fallback-page-passes-for-marker.md): A server's page for missing names passed for the marker
-- [few-files-pass-for-unmounted](bug-few-files-pass-for-unmounted.md): An agent that had run out of file descriptors said that its disk was away (open)
+- [few-files-pass-for-unmounted](bug-few-files-pass-for-unmounted.md): An agent that had run out of file descriptors said that its disk was away
 - [flip-among-liars-strands-reader](bug-flip-among-liars-strands-reader.md): With all the declared liars at work, one flipped bit stranded its reader
 - [flip-strands-capped-peer](bug-flip-strands-capped-peer.md): A flipped bit stranded a peer that had used up `--max-reads`
 - [flip-strands-hashless-fleet](bug-flip-strands-hashless-fleet.md): With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open) (open, at least in part)

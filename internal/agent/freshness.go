@@ -52,11 +52,21 @@ func (a *agent) serveStatus() {
 	a.host.Handle(status.FreshProtocol, func(_ context.Context, from mesh.Remote, conn net.Conn) {
 		// A listing costs requests, so a liar must not be able to ask for them without end.
 		if from.Self || !a.notifier.liars.Load() || (from.Viewer || from.Namesake) && checks.Allow() || others.Allow() {
-			f.asked.Add(1)
-			poke(f.wanted)
+			f.ask()
 			status.AcceptCheck(conn)
 		}
 	})
+}
+
+// ask has the main loop look at the vault.
+func (f *freshness) ask() {
+	f.asked.Add(1)
+	poke(f.wanted)
+}
+
+// upToDate reports whether every look that was asked for is over, and no release that was begun is unfinished.
+func (f *freshness) upToDate() bool {
+	return f.answered.Load() >= f.asked.Load() && f.unswitched.Load() == nil
 }
 
 // behind says why Current may not be the vault's latest version, if so. A release passes through

@@ -41,8 +41,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			}
 		}
 		if r != nil && r.Finished() { // its folder may be away, and come back
-			// A link between folders of the same data spreads no write to another release.
-			r.Linkable = a.HardLinks || other.data == v.data
+			r.Linkable = a.mayLink(other, v)
 			donors = append(donors, r)
 			if err := store.TakeSpared(a.versions.path(v), path); err != nil {
 				return nil, err
@@ -70,6 +69,9 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 	}
 	return donors, nil
 }
+
+// mayLink reports whether two versions may share files by hard links. A link between folders of the same data spreads no write to another release.
+func (a *agent) mayLink(one, other version) bool { return a.HardLinks || one.data == other.data }
 
 // leftByGet returns what 'get' has saved for this folder, and whether it has published a copy there.
 // A record that cannot be read must not stop the agent, as it is none of its own.

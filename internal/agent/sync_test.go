@@ -59,7 +59,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 	host, err := mesh.NewHost(peer.Network)
 	must(err)
 	a := &agent{host: host, notifier: newNotifier(host), stopHold: func() {}, stopSync: func() {}}
-	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
+	a.Config = Config{Room: new(Room), Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
 		Load: func(context.Context) (node.Config, resolve.Terms, error) {
 			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
 		}}
@@ -164,7 +164,7 @@ func TestAnAgentWhoseVaultNeverStandsStillIsPostponed(t *testing.T) {
 
 func TestAnEmptySeedFileDoesNotPutAWithdrawnSeedBack(t *testing.T) {
 	files := []string{"new", "", "new", "old"}
-	a := &agent{Config: Config{Every: time.Millisecond, Load: func(context.Context) (_ node.Config, terms resolve.Terms, err error) {
+	a := &agent{Config: Config{Room: new(Room), Every: time.Millisecond, Load: func(context.Context) (_ node.Config, terms resolve.Terms, err error) {
 		if terms.Seed, files = files[0], files[1:]; terms.Seed == "" {
 			err = errors.New("the seed file is empty")
 		}

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"mete/internal/knownbug"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -115,5 +117,45 @@ func TestTheVersionOfAnEarlierAgentsHookIsNotPruned(t *testing.T) {
 	}
 	if a.prune(t.Context(), true); !gone(s.path(hooked)) {
 		t.Error("it outlasts the hook")
+	}
+}
+
+// It changes the whole process's limit, and so must not be parallel.
+func TestAnAgentThatRanOutOfDescriptorsGoesOn(t *testing.T) {
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+	var limit syscall.Rlimit
+	if err := errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}); err != nil {
+		t.Fatal(err)
+	}
+	during := errors.Join(s.rejoin(t.Context(), slog.Default()), s.check())
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	if !errors.Is(during, syscall.EMFILE) || errors.Is(during, errAway) {
+		t.Errorf("with no descriptors: %v", during)
+	}
+	if err := s.rejoin(t.Context(), slog.Default()); err != nil {
+		t.Errorf("afterwards: %v", err)
+	}
+}
+
+func TestAnAgentThatCouldNotTakeItsLockBackTriesAgain(t *testing.T) {
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	state.Forfeit(s.lock)
+	other, err := state.LockFile.Lock(s.locked())
+	if err != nil || s.rejoin(t.Context(), slog.Default()) == nil {
+		t.Fatalf("it has not met the other lock (%v)", err)
+	}
+	other.Close()
+	if err := s.rejoin(t.Context(), slog.Default()); err != nil {
+		t.Error(err)
 	}
 }

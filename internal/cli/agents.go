@@ -57,7 +57,9 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 		return agent.Run(ctx, agents[0])
 	}
 	var all sync.WaitGroup
+	room := &agent.Room{Agents: len(agents)}
 	for _, cfg := range agents {
+		cfg.Room = room
 		all.Go(func() {
 			for failures := 0; ctx.Err() == nil; failures++ {
 				if err := agent.Run(ctx, cfg); err != nil && ctx.Err() == nil {

@@ -99,3 +99,20 @@ func TestTheHistoryHasALineForEachMoveAndOutlastsPruning(t *testing.T) {
 		}
 	})
 }
+
+func TestAgentsReturnAtOnceToAKeptReleaseThatTheVaultNoLongerServes(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		p := startBySeal(f, "file")
+		good, err := os.ReadFile(p.seal)
+		f.Must(err)
+		p.prepare(20)
+		p.upload(0)
+		p.publishSeal()
+		p.expectTaken(10*time.Second, 1.3)
+		f.WriteFile("release.seal", good)
+		time.Sleep(20 * time.Second)
+		if p.expectShown(p.sums[0]); f.Vault.TakeBill().Total > 0 {
+			f.Error("the rollback read from the vault")
+		}
+	})
+}
