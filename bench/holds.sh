@@ -13,6 +13,7 @@ cd "$(dirname "$0")/.."
 . bench/release-rig.sh
 tree=${TREE:-$(go env GOROOT)/src/crypto} port=${PORT:-21500} last=${1:-10}
 umask 022
+export SHARED=1
 work=$(mktemp -d)
 finish() {
 	touch "$work/over"
