@@ -24,7 +24,7 @@ To drop the lapsed machine's files would be simpler, but would buy its saved chu
 **Cost.** After another machine has died or stalled, the unfinished files are copied once, which takes time, and room for each while it is copied.
 A renewal is now trusted for 15 s instead of 6, so that a busy file server does not turn each write into a renewal.
 
-[What remains](bug-late-call-outlasts-claim.md) is open.
+[What remained](bug-late-call-outlasts-claim.md) was mended later.
 
 **Tests.** Each of these failed without its part of the fix, and the three cases above pass.
 

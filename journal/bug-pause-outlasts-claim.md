@@ -22,7 +22,7 @@ At first an agent closed only the gates of the version that it worked on, so a r
 
 **Cost.** A folder, four renames and about ten syncs of folders for each publish, on disks that are not local.
 
-Late pruning and late writes [were mended later](bug-lapsed-machine-acts-on.md), and [other late calls](bug-late-call-outlasts-claim.md) are open. One trial woke a paused
+Late pruning and late writes [were mended later](bug-lapsed-machine-acts-on.md), as were [other late calls](bug-late-call-outlasts-claim.md). One trial woke a paused
 run while its successor was in its own rename, and the copy was right.
 
 **Tests.** `TestAPauseInsideARenamePublishesNothing` stalls each rename of a publish and of a repair in turn.

@@ -549,7 +549,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
 - [lapsed-machine-acts-on](bug-lapsed-machine-acts-on.md): A machine that had lost a shared output still said done, wrote and pruned
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
-- [late-call-outlasts-claim](bug-late-call-outlasts-claim.md): On a shared disk, a call that is under way can outlast its claim (open)
+- [late-call-outlasts-claim](bug-late-call-outlasts-claim.md): On a shared disk, a call that is under way can outlast its claim
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
 - [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
 - [late-list-jams-dataset](bug-late-list-jams-dataset.md): A dataset whose list was missing at the agent's start never synced

@@ -134,17 +134,6 @@ func (s Folder) awaitLapse(ctx context.Context, claim Name, waiting func()) erro
 	return cmp.Or(s.touch(Lapsed), s.FS.SyncDir(s.Dir))
 }
 
-// AfterLapse calls shutOut if a claim on the output has lapsed since that last succeeded. The caller holds the lock.
-func (s Folder) AfterLapse(shutOut func() error) error {
-	s = s.Locked()
-	if _, lapsed, err := disk.Stat(s.FS, s.Path(Lapsed)); !lapsed {
-		return err
-	} else if err := shutOut(); err != nil {
-		return err
-	}
-	return s.Remove(Lapsed)
-}
-
 // readClaim returns something that each renewal changes. It opens the file first, which makes NFS ask its server.
 func (s Folder) readClaim(claim Name) (string, error) {
 	data, err := disk.ReadFile(s.FS, s.Path(claim))

@@ -53,7 +53,7 @@ func TestALapseIsRememberedUntilItsMachineIsShutOut(t *testing.T) {
 		heldLocks.Delete(s.Out) // from here on this is the second machine
 		tries := 0
 		for _, outcome := range []error{errors.New("cut short"), nil, nil} {
-			if err := s.AfterLapse(func() error { tries++; return outcome }); err != outcome {
+			if err := s.AfterLapse(func(Folder) error { tries++; return outcome }); err != outcome {
 				t.Errorf("got %v, not %v", err, outcome)
 			}
 		}

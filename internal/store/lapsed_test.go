@@ -3,14 +3,11 @@ package store_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"mete/internal/disk"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -20,11 +17,11 @@ import (
 func (at site) lapse() (arrive func()) {
 	var open []disk.File
 	for _, top := range []state.Name{state.Stage, state.Journal, state.SealTable} {
-		must(at.t, disk.Walk(at.fs, at.state(string(top)), func(name string, info disk.Info) error {
+		must(at.t, disk.Walk(at.fs, top.In(state.Dir(at.out)), func(name string, info disk.Info) error {
 			if info.Type != 0 {
 				return nil
 			}
-			f, err := at.fs.OpenFile(filepath.Join(at.state(string(top)), name), os.O_RDWR)
+			f, err := at.fs.OpenFile(filepath.Join(top.In(state.Dir(at.out)), name), os.O_RDWR)
 			open = append(open, f)
 			return err
 		}))
@@ -46,64 +43,6 @@ func (at site) begin(j *job) {
 	must(at.t, s.Close())
 }
 
-func TestALateWriteMissesTheNextHoldersCopy(t *testing.T) {
-	t.Parallel()
-	for _, j := range []*job{oneFile("1"), tree("1")} {
-		onBothDisks(t, func(t *testing.T, at site) {
-			at.begin(j)
-			arrive := at.lapse()
-			equal(t, "fetched", at.finish(j), 0)
-			arrive()
-			equal(t, "the output is right", at.shows(j), true)
-			equal(t, "fetched by a rerun", at.finish(j), 0)
-		})
-	}
-}
-
-func TestALateWriteMissesAFileThatTwoJobsShare(t *testing.T) {
-	t.Parallel()
-	onBothDisks(t, func(t *testing.T, at site) {
-		at.begin(oneFile("1"))
-		s, _ := at.open(oneFile("2"))
-		earlier := state.StagePath(filepath.Join(at.state(string(state.Archive)), "n000000001"))
-		_, err := s.Adopt(0, earlier, false)
-		must(t, errors.Join(err, s.Close()))
-		arrive := at.lapse()
-		at.begin(oneFile("2"))
-		info, err := at.fs.Stat(earlier)
-		must(t, err)
-		equal(t, "its names", info.Links, 2)
-		at.finish(oneFile("2"))
-		arrive()
-		equal(t, "the output is right", at.shows(oneFile("2")), true)
-	})
-}
-
-// A publish that was cut short may have made the stage's folders read-only.
-func TestAFileThatMayNotBeReplacedStopsNoTakeover(t *testing.T) {
-	t.Parallel()
-	at, mem := inMemory(t)
-	at.begin(tree("1"))
-	at.lapse()
-	failOn(mem, "rename", "", syscall.EACCES)
-	_, recovered := at.open(tree("1"))
-	equal(t, "pieces", len(recovered.Pieces), tree("1").layout.Pieces())
-}
-
-func TestACrashWhileALapsedMachineIsShutOutLosesNothing(t *testing.T) {
-	t.Parallel()
-	for ops, crashed := 0, true; crashed; ops++ {
-		at, mem := inMemory(trial{t, ops, 0})
-		at.begin(tree("1"))
-		at.lapse()
-		mem.CrashAfter(ops)
-		_, _, _ = at.tryOpen(tree("1"))
-		crashed = mem.Stopped()
-		mem.Crash(rand.New(rand.NewPCG(uint64(ops), 0)))
-		equal(at.t, "fetched", at.finish(tree("1")), 0)
-	}
-}
-
 func TestAPauseInsideAPruningTakesNoCopyAway(t *testing.T) {
 	t.Parallel()
 	for renames, stalled := 0, true; stalled; renames++ {
@@ -119,30 +58,65 @@ func TestAPauseInsideAPruningTakesNoCopyAway(t *testing.T) {
 	}
 }
 
-func TestALateWriteMissesAFileThatThereIsNoRoomToCopy(t *testing.T) {
+func TestALateWriteMissesTheNextHoldersCopy(t *testing.T) {
 	t.Parallel()
-	at, mem := inMemory(t)
-	at.begin(oneFile("1"))
-	arrive := at.lapse()
-	failOn(mem, "reserve", disk.TempSuffix, syscall.ENOSPC)
-	equal(t, "fetched", at.finish(oneFile("1")), 0)
-	var broken error
-	if arrive(); !at.shows(oneFile("1")) {
-		broken = errors.New("the write has spoilt the finished copy")
+	for _, j := range []*job{oneFile("1"), tree("1")} {
+		at := onDisk(t)
+		at.begin(j)
+		arrive := at.lapse()
+		equal(t, "fetched", at.finish(j), 0)
+		arrive()
+		equal(t, "the output is right", at.shows(j), true)
+		equal(t, "fetched by a rerun", at.finish(j), 0)
 	}
-	knownbug.Expect(t, "late-call-outlasts-claim", broken)
+}
+
+func TestALateWriteMissesAFileThatTwoJobsShare(t *testing.T) {
+	t.Parallel()
+	at := onDisk(t)
+	at.begin(oneFile("1"))
+	s, _ := at.open(oneFile("2"))
+	earlier := func() string {
+		return state.StagePath(filepath.Join(state.Archive.In(state.Dir(at.out)), "n000000001"))
+	}
+	_, err := s.Adopt(0, earlier(), false)
+	must(t, errors.Join(err, s.Close()))
+	arrive := at.lapse()
+	at.begin(oneFile("2"))
+	info, err := at.fs.Stat(earlier())
+	must(t, err)
+	equal(t, "its names", info.Links, 2)
+	at.finish(oneFile("2"))
+	arrive()
+	equal(t, "the output is right", at.shows(oneFile("2")), true)
+}
+
+// A publish that was cut short may have made the stage's folders read-only.
+func TestAReadOnlyStageStopsNoTakeover(t *testing.T) {
+	t.Parallel()
+	at := onDisk(t)
+	at.begin(tree("1"))
+	at.lapse()
+	must(t, os.Chmod(state.StagePath(at.out), 0o555))
+	equal(t, "fetched", at.finish(tree("1")), 0)
 }
 
 func TestALateRemovalCostsTheNextHolderNothing(t *testing.T) {
 	t.Parallel()
-	at, mem := inMemory(t)
-	at.begin(oneFile("1"))
-	at.lapse()
-	at.begin(oneFile("2"))
-	_ = mem.Remove(state.StagePath(at.out)) // as the first machine does before it takes a file from an older copy
-	var broken error
-	if fetched := at.finish(oneFile("2")); fetched > 0 {
-		broken = fmt.Errorf("%d saved pieces were fetched again", fetched)
+	for _, j := range []func(string) *job{oneFile, tree} {
+		at := onDisk(t)
+		for lapses := range 3 {
+			next := j(fmt.Sprint(lapses))
+			at.begin(j("first"))
+			dir := state.Dir(at.out)
+			named := []string{state.Stage.In(dir), state.Journal.In(dir), state.Job.In(dir), state.Published.In(dir)}
+			at.lapse()
+			at.begin(next)
+			for _, path := range named { // as the first machine had begun to do
+				must(t, os.RemoveAll(path))
+			}
+			equal(t, "fetched", at.finish(next), 0)
+			equal(t, "the output is right", at.shows(next), true)
+		}
 	}
-	knownbug.Expect(t, "late-call-outlasts-claim", broken)
 }

@@ -154,6 +154,9 @@ func FinishPublish(fsys disk.FS, out string, p Policy) error {
 		return err
 	}
 	h.policy = p
+	if err := h.shutOutLapsed(); err != nil {
+		return err
+	}
 	if err := h.closeGates(); err != nil {
 		return disk.Explain(err)
 	}
