@@ -40,7 +40,7 @@ func (n *Node) finish() {
 	n.forgetSeedAge()
 	n.endBilling()
 	n.sums.ForgetSpoilt()
-	n.cfg.DropFormers()
+	n.cfg.NoteDone()
 	if !n.stillHoldsOutput() { // last, as any call to a shared disk may stall until another machine has taken over
 		return
 	}

@@ -50,11 +50,8 @@ func formers(out, part string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part+formerSuffix) })
 }
 
-// DropFormers removes what is kept of earlier seals. It follows done.
-func (r Resolved) DropFormers() {
-	if r.Home == "" {
-		return
-	}
+// dropFormers removes what is kept of earlier seals.
+func (r Resolved) dropFormers() {
 	for _, name := range formers(r.Home, "") {
 		_ = state.Bytes(state.Name(name)).Remove(r.Home) // or else after the next done
 	}
