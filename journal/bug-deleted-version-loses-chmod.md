@@ -1,4 +1,4 @@
-# A `chmod` was lost if its version was rolled back from and deleted (narrowed, and open)
+# A `chmod` was lost if its version was rolled back from and deleted
 
 **Found by** a model tester, on agents.
 
@@ -8,7 +8,10 @@
 
 **Fix.** The older version [is closed as soon as the rollback is seen](rules-for-modes-and-rollbacks.md), and hands that on.
 
-**Limit.** A version that is deleted before the agent's next look leaves only the permissions of its top, as any deleted version does.
-A name that only the deleted version had is forgotten too, as any file is that a release drops. Nothing on the disk then tells that `chmod` from none.
+**Second fix.** A `chmod` is now [recorded outside any version](recorded-access.md), when the agent stops, switches or looks at every file.
+It outlasts the version and the name. What is both changed and deleted between two looks leaves no trace that any program could find.
 
-**Tests.** `TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted` and `TestARollbackKeepsTheOperatorsClosingsAndNotTheSources`.
+A kill could also leave a read-only folder writable, since a folder must be writable to be moved. The file `granting` now announces such a move.
+
+**Tests.** `TestAChmodOutlastsTheOnlyVersionThatHadTheFile`, `TestAKillWhileACopyIsPublishedOpensNothing`, `TestAFileStaysClosedThoughItsVersionIsDeletedBeforeTheRollbackIsSeen`,
+`TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted` and `TestARollbackKeepsTheOperatorsClosingsAndNotTheSources`.

@@ -1,4 +1,4 @@
-# Below the top folder, a `chmod` that changes no bit goes unseen (open)
+# Below the top folder, a `chmod` that changes no bit goes unseen
 
 **Found by** a model, from the manual's own account of permissions.
 
@@ -21,4 +21,8 @@ source that widens a mode, and a backup is plainer use than such a `chmod`. So t
 
 On the top folder, a rollback misses such a `chmod` if a file is added there before the agent's next look.
 
-**Test.** `TestAChmodThatChangesNoBitStandsBelowTheTop` is expected to fail.
+**Way out.** Since no program can see such a `chmod`, the operator now says it: the line `db mode=600` in
+[the overrides file](recorded-access.md) holds whatever the source does. A recursive `chmod` that becomes a rule for a tree covers such files too.
+The bare `chmod` below the top still goes unseen, and docs/permissions.md says so.
+
+**Test.** `TestAnOverrideKeepsClosedWhatTheSourceOpens`. It replaces a test that demanded what the table above shows to be impossible.

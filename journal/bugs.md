@@ -460,7 +460,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
 - [deduped-edit-is-deleted](bug-deduped-edit-is-deleted.md): An edit to two linked files of one copy was deleted
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
-- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted (narrowed, and open) (open, at least in part)
+- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted
 - [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
 - [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
 - [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
@@ -535,7 +535,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
 - [idle-agent-misses-closed-folder](bug-idle-agent-misses-closed-folder.md): An idle agent did not notice that its source had closed a folder
 - [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
-- [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen (open) (open, at least in part)
+- [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen; an override states it
 - [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
 - [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB

@@ -1,62 +1,136 @@
 package agent
 
 import (
+	"cmp"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"mete/internal/disk"
 	"mete/internal/state"
 	"mete/internal/store"
 )
 
-// An operator closes a copy with chmod on the version in use. So whenever Current moves, and whoever
-// moves it, the version that it comes to is closed wherever the last one was.
+// All of an agent's versions follow one overrides file, which lies in the agent's own state folder. A chmod of the
+// version in use becomes a line there, and so holds for whatever version Current comes to, whoever moves it.
 
-// accessNote stands in for the version that was last shown, if that is deleted.
-var accessNote = state.Gob[store.Allowed](state.TopAccess)
-
-// noteAccess brings that up to date, unless the version's top is still as last seen, and returns how it is now.
-func (s *versions) noteAccess(seen disk.Info) disk.Info {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	top, _ := state.Locate(s.path(s.lastShown()))
-	info, err := disk.OS.Stat(top)
-	if err != nil || info == seen {
-		return seen
-	}
-	allowed, known := store.AllowedAtTop(top)
-	if noted, _ := accessNote.Read(s.locked()); noted.Chmodded == info.ID && noted.Changed >= info.Born {
-		allowed.Chmodded = info.ID
-	}
-	if !known || accessNote.Write(s.locked(), allowed) != nil {
-		return seen
-	}
-	return info
+// An accessKeeper is that file, with what the agent remembers of watching it.
+type accessKeeper struct {
+	mu        sync.Mutex
+	overrides *store.Overrides // nil until the records of an earlier release have been converted
 }
 
-// lostAccess returns what the version in use would have handed on to a top folder or a single file, if that version is gone.
-func (s *versions) lostAccess(isFolder bool) (disk.Access, bool) {
-	noted, err := accessNote.Read(s.locked())
-	return noted.Succeeding(noted.Folder, isFolder), err == nil && gone(s.path(s.current()))
+const (
+	// The agent looks at the top of the version in use and at the overrides every few seconds. It looks at every file when either
+	// has changed, when it stops, and otherwise after a pause: leastPause, or pauseFactor times as long as the last look took.
+	leastPause  = time.Minute
+	pauseFactor = 200
+)
+
+// overrides returns the agent's overrides file.
+func (s *versions) overrides() (*store.Overrides, error) {
+	s.access.mu.Lock()
+	defer s.access.mu.Unlock()
+	if s.access.overrides != nil {
+		return s.access.overrides, nil
+	}
+	o := &store.Overrides{Out: s.locked(), Copies: func() (roots []string) {
+		all, _ := s.list()
+		for _, v := range all {
+			if root, err := state.Locate(s.path(v)); err == nil {
+				roots = append(roots, root)
+			}
+		}
+		return roots
+	}}
+	o.InUse = func(out string) bool {
+		last := s.lastShown()
+		return filepath.Base(out) == last.String() || gone(s.path(last))
+	}
+	if err := s.upgradeAccess(o); err != nil {
+		return nil, err
+	}
+	s.access.overrides = o
+	return o, nil
 }
 
-// closeAsLast closes v wherever the operator has closed the version that was last shown.
+// topNote is what release a45b5564 kept of the version in use, in case that was deleted.
+var topNote = state.Gob[struct {
+	Access disk.Access
+	Folder bool
+}](state.TopAccess)
+
+// upgradeAccess records what an earlier release knew from elsewhere than the version in use. The store converts that version itself.
+func (s *versions) upgradeAccess(o *store.Overrides) error {
+	last := cmp.Or(s.lastShown(), s.current())
+	if noted, err := topNote.Read(s.locked()); err != nil && !disk.Missing(err) {
+		return err
+	} else if err == nil && gone(s.path(last)) {
+		if err := o.NoticeTop(noted.Access, noted.Folder); err != nil {
+			return err
+		}
+	}
+	if rejected := s.rejected(); rejected != (version{}) && rejected != last {
+		if err := o.NoticeSome(s.path(rejected), func(name string) bool { return gone(filepath.Join(s.path(last), name)) }); err != nil {
+			return err
+		}
+	}
+	if _, err := topNote.Written(s.locked()); err != nil {
+		return nil
+	}
+	if err := o.Notice(s.path(last), !s.shutAfterTurn(last)); err != nil {
+		return disk.UnlessFull(err)
+	}
+	return topNote.Remove(s.locked())
+}
+
+// watchAccess returns a function that records the operator's changes to the version in use, and applies edits of the overrides file.
+func (a *agent) watchAccess() func(stopping bool) {
+	var due time.Time
+	var said string
+	return func(stopping bool) {
+		last, began := a.versions.lastShown(), time.Now()
+		if last == (version{}) || a.versions.check() != nil {
+			return
+		}
+		thorough := stopping || !began.Before(due)
+		o, err := a.versions.overrides()
+		if err == nil {
+			err = o.Watch(a.versions.path(last), thorough)
+		}
+		if thorough {
+			due = time.Now().Add(max(leastPause, pauseFactor*time.Since(began)))
+		}
+		if err == nil {
+			said = ""
+		} else if err.Error() != said {
+			said = err.Error()
+			a.Log.Error("could not keep the versions' permissions up to date", "err", err)
+		}
+	}
+}
+
+// closeAsLast records the operator's changes to the version that was last shown, and gives v the access that is then due.
 func (s *versions) closeAsLast(v version) error {
 	last := s.lastShown()
 	if last == v || last == (version{}) {
 		return nil
 	}
-	folder, _ := disk.OS.Stat(s.pin.Target)
+	o, err := s.overrides()
+	if err != nil {
+		return err
+	} else if err := o.Notice(s.path(last), !s.shutAfterTurn(last)); err != nil {
+		return err
+	}
+	return o.Admit(s.path(v))
+}
+
+// shutAfterTurn reports whether the top of a version has had a chmod since Current was turned to another. An operator who
+// rolls back and at once shuts the bad version does not mean to shut the good one.
+func (s *versions) shutAfterTurn(v version) bool {
 	link, _ := disk.OS.Stat(filepath.Join(filepath.Dir(s.pin.Name), Current))
-	like := store.Closing{Models: []string{s.path(last)}, Pruned: min(folder.Modified, link.Modified-1)}
-	top, _ := disk.OS.Stat(filepath.Join(s.pin.Target, last.String()))
-	like.Shut = s.current() == v && top.Changed > link.Changed && top.Changed != top.Modified
-	if chosen := s.chosen(); chosen != last && chosen != v && chosen != (version{}) { // for the names that the last one lacks
-		like.Models = append(like.Models, s.path(chosen))
-	}
-	if noted, err := accessNote.Read(s.locked()); err == nil {
-		like.Top = &noted
-	}
-	return like.Apply(s.path(v))
+	top, _ := disk.OS.Stat(filepath.Join(s.pin.Target, v.String()))
+	return s.current() != v && s.leadsTo(s.current()) && top.Changed > link.Changed && top.Changed != top.Modified
 }
 
 // closeAsElsewhere closes v like any folder that Current leads to and that is no version, such as a backup.
@@ -65,5 +139,9 @@ func (s *versions) closeAsElsewhere(v version) error {
 	if err != nil || sameFolder(elsewhere, s.path(s.current())) {
 		return nil
 	}
-	return store.Closing{Models: []string{elsewhere}, Foreign: true}.Apply(s.path(v))
+	o, err := s.overrides()
+	if err != nil {
+		return err
+	}
+	return o.Admit(s.path(v), elsewhere)
 }

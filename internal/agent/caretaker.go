@@ -6,19 +6,18 @@ import (
 	"path/filepath"
 
 	"mete/internal/backoff"
-	"mete/internal/disk"
 )
 
 // lookAfterCurrent does for the version in use what a job does once it is done: it puts back the link, and has the hook
 // run if that has not succeeded. No job may be done for a long time, as during an upload or an outage. It runs until ctx ends.
 func (a *agent) lookAfterCurrent(ctx context.Context) {
 	last, wasGone, hookOwed := a.versions.current(), false, a.Hook != ""
-	var top disk.Info
+	watchAccess := a.watchAccess()
 	look := func() {
 		if err := a.versions.follow(); err != nil {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
 		}
-		top = a.versions.noteAccess(top)
+		watchAccess(ctx.Err() != nil)
 	}
 	look()
 	defer look()

@@ -90,16 +90,3 @@ func (s *versions) model(all []version) version {
 	}
 	return s.current()
 }
-
-// standIn returns the path of a version that has the permissions of names which the model lacks, or "". That is the one
-// from which the operator has rolled back, or the newest other if v has been emptied.
-func (s *versions) standIn(all []version, v version) string {
-	other := s.rejected()
-	if i := slices.IndexFunc(all, func(other version) bool { return other != v && !gone(s.path(other)) }); i >= 0 && bare(s.path(v)) {
-		other = all[i]
-	}
-	if path, err := state.Locate(s.path(other)); err == nil && other != v && !gone(path) {
-		return path
-	}
-	return ""
-}

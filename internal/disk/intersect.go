@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"maps"
-	"slices"
 )
 
 const (
@@ -23,22 +22,6 @@ type grantee struct {
 // SameUsers reports whether two accesses differ in no more than a chmod or a chown could change.
 func (a Access) SameUsers(b Access) bool {
 	return a.Group == b.Group && BeyondMode(a.ACL) == BeyondMode(b.ACL)
-}
-
-// WithUsersOf returns a with the owner, group and access lists of b, and what the modes of both allow.
-// If a has a list that b lacks, only the owner changes, as that list may shut somebody out.
-func (a Access) WithUsersOf(b Access) Access {
-	own := func(list, other string) bool { return list != "" && list != other }
-	if a.Owner = b.Owner; own(BeyondMode(a.ACL), BeyondMode(b.ACL)) || own(a.DefaultACL, b.DefaultACL) {
-		return a
-	}
-	if a.DefaultACL = b.DefaultACL; !a.SameUsers(b) {
-		a.Group, a.ACL = b.Group, b.ACL
-		if a.Perm &= b.Perm | ^fs.FileMode(0o077); a.ACL != "" && a.Perm&0o070 == 0 { // Linux then ignores the list
-			a.Perm &^= 0o007
-		}
-	}
-	return a
 }
 
 // Intersect narrows a, so that nobody but its owner may do what b would not allow.
@@ -112,12 +95,5 @@ func (a Access) encode(rights map[grantee]fs.FileMode) string {
 		entries[grantee{tagMask, noID}] = a.Perm >> 3
 	}
 	entries[grantee{tagOwner, noID}], entries[grantee{tagGroup, noID}], entries[grantee{tagOthers, noID}] = a.Perm>>6, rights[a.owningGroup()], a.Perm
-	inOrder := func(x, y grantee) int { return cmp.Or(cmp.Compare(x.tag, y.tag), cmp.Compare(x.id, y.id)) }
-	list := binary.LittleEndian.AppendUint32(nil, aclVersion)
-	for _, who := range slices.SortedFunc(maps.Keys(entries), inOrder) {
-		list = binary.LittleEndian.AppendUint16(list, who.tag)
-		list = binary.LittleEndian.AppendUint16(list, uint16(entries[who]&7))
-		list = binary.LittleEndian.AppendUint32(list, who.id)
-	}
-	return string(list)
+	return encodeACL(entries)
 }

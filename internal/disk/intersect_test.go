@@ -61,12 +61,12 @@ func TestAnIntersectionShutsOutOnlyTheUserWhomOneSideNames(t *testing.T) {
 	}
 }
 
-func TestTakingOtherUsersKeepsADenial(t *testing.T) {
+func TestAnIntersectionKeepsADenial(t *testing.T) {
 	t.Parallel()
 	open := Access{Perm: 0o644}
 	denying := open
 	denying.ACL = open.encode(map[grantee]fs.FileMode{open.owningGroup(): 4, {tagNamedUser, 1}: 0})
-	if got := denying.WithUsersOf(open); got != denying {
+	if got := denying.Intersect(open); got != denying {
 		t.Errorf("it became %+v", got)
 	}
 }

@@ -1,12 +1,9 @@
 package fleettest
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 func TestAFileStaysClosedThoughItsVersionIsDeletedBeforeTheRollbackIsSeen(t *testing.T) {
@@ -19,10 +16,8 @@ func TestAFileStaysClosedThoughItsVersionIsDeletedBeforeTheRollbackIsSeen(t *tes
 			folders, _ := k.kept()
 			k.Must(os.RemoveAll(folders[1]))
 		})
-		var broken error
 		if k.modeOf("db") != 0o600 {
-			broken = fmt.Errorf("it has mode %v", k.modeOf("db"))
+			k.Errorf("it has mode %v", k.modeOf("db"))
 		}
-		knownbug.Expect(k.T, "deleted-version-loses-chmod", broken)
 	})
 }

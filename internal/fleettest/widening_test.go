@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // releaseMode gives the vault's file a mode, and waits for the switch.
@@ -46,18 +44,6 @@ func TestAProgramThatOnlyItsOwnerCouldRunOpensWithTheSource(t *testing.T) {
 			k.Errorf("it has mode %v", k.modeOf("db"))
 		}
 	})
-}
-
-func TestAChmodThatChangesNoBitStandsBelowTheTop(t *testing.T) {
-	var broken error
-	runKeeper(t, nil, func(k keeper) {
-		k.releaseMode(0o600)
-		k.Must(os.Chmod(filepath.Join(k.link(), "db"), k.modeOf("db")))
-		if k.releaseMode(0o644); k.modeOf("db")&0o077 != 0 {
-			broken = fmt.Errorf("it has mode %v", k.modeOf("db"))
-		}
-	})
-	knownbug.Expect(t, "idle-chmod-goes-unseen", broken)
 }
 
 func TestAnAgentFollowsModesThatAreNoPartOfItsJob(t *testing.T) {

@@ -1,9 +1,11 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"io/fs"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"mete/internal/dataset"
@@ -12,288 +14,365 @@ import (
 	"mete/internal/state"
 )
 
-// This file works out, for everything on the stage, the access that it will have at the output: that of what it
-// replaces, or else what its folder hands down, narrowed to the source's mode. That is done just before the
-// move, so the latest chmod counts. Until then the state folder keeps everyone else out.
+// This file gives everything on the stage the access that it will have at the output (see granted.go). That is done
+// just before the move, so the latest chmod counts. Until then the state folder keeps everyone else out.
 
-// A grant is the access that something on the stage is to have.
-type grant struct {
-	disk.Access
-	differs  bool // from what it has
-	withheld withheld
-}
-
-func grantFormat(c *sorted.Coder, g, before *grant) {
-	sorted.Number(c, &g.Perm, before.Perm)
-	sorted.Number(c, &g.Owner, before.Owner)
-	sorted.Number(c, &g.Group, before.Group)
-	c.Text(&g.ACL, before.ACL)
-	c.Text(&g.DefaultACL, before.DefaultACL)
-	c.Flag(&g.differs)
-	sorted.Number(c, &g.withheld.Bits, before.withheld.Bits)
-	sorted.Number(c, &g.withheld.Left, before.withheld.Left)
-}
-
-// An accessPlan has a grant for whatever on the stage needs one.
+// An accessPlan has a grant for each file and folder on the stage.
 type accessPlan struct {
 	*Store
-	repair       bool
-	last         home                       // of the copy whose access is handed on
-	receipt      *receipt                   // those of that copy's entries from which something is withheld
-	lastIDs      func() []uint64            // that copy's files, under whatever name, in order
-	withheldByID func() map[uint64]withheld // of the files in receipt
-	anyOwed      bool                       // receipt has some entry
-	anyNoted     bool                       // some of them have left it, and noteAccess has their access
-	lastGone     bool                       // there is no such copy
+	repair bool
+	last   *standing // the copy that the stage follows, or repairs
+	lastAt bool      // that copy is there
 
-	keptReceipt *receipt // as receipt, for Policy.Kept
+	grants   *sorted.Map[grant] // Left is what each is to have, until apply
+	pending  sorted.Set         // the names that lack that
+	kept     []bool             // by file: it is the last copy's own, and has the access that is due
+	stamping *stamping          // of the files that have it, unless this is a repair
 
-	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
-	stamping *stamping          // of the files that need no grant, unless this is a repair
-	mu       sync.Mutex
-	narrowed changeLog // the files whose grant changes another version too, if that is owed anything
+	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
+	// withheldByID has the bits that the source has taken from those files.
+	withheldByID func() map[uint64]fs.FileMode
+	mu           sync.Mutex
+	protected    []uint64 // those that lose their write bits, because the new copy shares them
 }
 
-// planAccess sets no access, since it may have to copy a file into a folder that is to be read-only. marks are the last survey's.
-func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
-	before := s.lastCopy()
-	if repair {
-		before = s.out
+// planAccess records the operator's changes to the last copy. It sets no access, since it may have to copy a file into a folder
+// that is to be read-only. marks are the last survey's. The caller holds the lock of the overrides.
+func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err error) {
+	p = &accessPlan{Store: s, repair: repair, grants: newGrants(), pending: sorted.NewSet()}
+	if err := p.openLast(); err != nil {
+		return nil, err
 	}
-	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, grants: sorted.NewMap(grantFormat)}
-	if !repair {
+	if p.kept = make([]bool, len(s.layout.Files)); !repair {
 		p.stamping = s.newStamping(newReceipt(s.job), false)
 		p.stamping.receipt.entries.Expect(s.files.index.Len(), s.files.index.NthName)
+		p.grants.Expect(s.files.index.Len(), s.files.index.NthName)
+	}
+	if p.lastAt {
+		err = p.noticeLast(marks)
+	}
+	if err == nil && repair {
+		err = p.separateShared()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if _, staged, err := disk.Stat(s.fs, s.files.stage); !staged { // as when a published copy needs no repair
 		return p, err
 	}
-	_, err := s.fs.Stat(before)
-	p.lastGone = disk.Missing(err)
-	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
-	p.receipt = p.last.withheldEntries()
-	if s.policy.Kept != "" {
-		p.keptReceipt = homeIn(state.At(s.fs, s.policy.Kept)).withheldEntries()
-	}
-	p.anyOwed = !p.receipt.entries.Empty()
-	p.withheldByID = sync.OnceValue(func() map[uint64]withheld {
-		byID := map[uint64]withheld{}
-		for _, e := range p.receipt.entries.All() {
-			byID[e.ID] = e.Withheld
-		}
-		return byID
-	})
-	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
-		if r, _ := p.last.readReceipt(state.Published); r != nil {
-			for _, e := range r.entries.All() {
-				ids = append(ids, e.ID)
-			}
-		}
-		slices.Sort(ids)
-		return ids
-	})
+	p.indexLast()
 	// Folders come first. The files follow in order of name, which suits the receipt.
 	err = disk.WalkNames(s.fs, s.files.stage, func(fsys disk.FS, name string, info disk.Info) error {
-		var err error
-		file, listed := s.files.index.Find(name)
-		if !listed {
-			file = unlisted
+		if !info.Type.IsDir() {
+			return nil
 		}
-		if info.Type != 0 {
-			_, err = p.add(fsys, file, name, info)
-		} else if !listed {
-			_, _, err = p.addFile(fsys, file, name)
+		have, err := accessOf(fsys, disk.Join(s.files.stage, name), info)
+		if err == nil {
+			_, err = p.add(fsys, noFile, name, info, have)
 		}
 		return err
 	})
 	if err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
-			if top, _, placed := s.files.place(file); !placed || !regular(f) || top != s.files.stage {
+			if top, _, placed := s.files.place(file); p.kept[file] || !placed || !regular(f) || top != s.files.stage {
 				return nil
 			}
-			return p.addListed(fsys, file, marks[file])
+			return p.addFile(fsys, file)
 		})
 	}
-	p.receipt, p.keptReceipt, p.lastIDs, p.withheldByID = nil, nil, nil, nil // they are large
+	p.lastIDs, p.withheldByID = nil, nil // they are large
 	return p, err
 }
 
-// inLastCopy reports whether a file of a new copy is also in the one before.
-func (p *accessPlan) inLastCopy(id uint64) bool {
-	if p.repair {
-		return false
+// openLast reads the last copy's records.
+func (p *accessPlan) openLast() error {
+	last, fallBack := p.home, []state.Folder(nil)
+	if !p.repair && p.lastCopy() != p.out {
+		last = homeIn(state.At(p.fs, p.lastCopy()))
+		last.policy = p.policy
 	}
-	_, found := slices.BinarySearch(p.lastIDs(), id)
-	return found
-}
-
-// apply gives everything on the stage its access. The next sync makes that durable.
-func (p *accessPlan) apply() error {
-	return eachEntry(p.fs, p.grants, func(fsys disk.FS, name string, g grant) error {
-		if !g.differs {
-			return nil
+	// An agent's first version may follow a copy that 'get' made, which has overrides of its own.
+	borrowed := last.out != p.out && (p.policy.Overrides == nil || filepath.Dir(last.out) != filepath.Dir(p.out))
+	foreign := borrowed && p.policy.Overrides != nil && !disk.OwnsFolder(last.dir)
+	if foreign {
+		last.dir = p.path(state.Granted + disk.TempSuffix) // where there are no records
+	} else if borrowed {
+		fallBack = append(fallBack, last.folder())
+	}
+	rules, err := p.rules(fallBack...)
+	if err != nil {
+		return err
+	}
+	if p.last, err = last.standing(rules); err != nil {
+		return err
+	}
+	p.last.borrowed = borrowed
+	if _, p.lastAt, err = disk.Stat(p.fs, last.out); !p.lastAt {
+		if last.out == p.out && p.policy.Overrides == nil && !p.repair { // the output is made like any new file
+			p.last.grants, p.last.unsaved = newGrants(), false
 		}
-		path := disk.Join(p.files.stage, name)
-		p.files.relisted(path)
-		return fsys.SetAccess(path, g.Access)
-	})
-}
-
-// withheld returns what the source's mode has taken from an entry.
-func (p *accessPlan) withheld(name string) withheld {
-	g, _ := p.grants.Get(name)
-	return g.withheld
-}
-
-// folderOf returns the access that an entry's folder is to have.
-func (p *accessPlan) folderOf(name string) disk.Access {
-	g, _ := p.grants.Get(disk.Parent(name))
-	return g.Access
-}
-
-// unlisted stands for the number of a file that the dataset does not have.
-const unlisted = -1
-
-// addListed plans for one of the dataset's files, and stamps it at once if it needs no grant.
-// Most files of a later night are the last copy's own, and cost one look.
-func (p *accessPlan) addListed(fsys disk.FS, file int, mark uint64) (err error) {
-	f, info, ready := &p.layout.Files[file], disk.Info{}, false
-	if mark != 0 {
-		info, ready, _ = disk.StatIn(fsys, p.last.out, f.Name) // add deals with any error
-		ready = ready && markOf(info) == mark && p.keepsAccess(f, info.Perm)
+		return err
 	}
-	if !ready {
-		info, ready, err = p.addFile(fsys, file, f.Name)
+	if top, _ := p.last.grants.Get(""); p.repair && top.Unknown { // the receipt may be lost too
+		for _, f := range p.output() {
+			for name := f.Name; name != "" && p.last.grants.SetUnless(name, grant{Unknown: true}, func(grant) bool { return true }); {
+				name = disk.Parent(name)
+			}
+		}
 	}
-	if ready && p.stamping != nil {
-		p.stamping.add(file, f.Name, info, withheld{})
+	return nil
+}
+
+// noticeLast brings the last copy's records up to date in memory.
+func (p *accessPlan) noticeLast(marks []uint64) error {
+	if !p.repair && !p.last.borrowed {
+		_ = p.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
+			p.kept[file] = marks[file] != 0 && f.Name != "" && p.keep(fsys, file, marks[file])
+			return nil
+		})
+	}
+	err := p.last.noticeIfInUse(scrutiny{final: true, lazily: true, only: func(name string, _ grant) bool {
+		file, listed := p.files.index.Find(name)
+		return !listed || !p.kept[file]
+	}})
+	if p.last.rules.Changed() && !p.repair { // something else may be due now
+		clear(p.kept)
+		clear(p.stamping.stamped)
 	}
 	return err
 }
 
-// keepsAccess reports true only if add would give no grant to a file that replaces itself, whatever its access list.
-func (p *accessPlan) keepsAccess(f *dataset.File, perm fs.FileMode) bool {
-	return perm == perm&fs.ModePerm|needed(false) && fits(perm, *f) && (p.last.out == p.out || perm&disk.AllWrite == 0) &&
-		(!p.anyOwed || p.receipt.entry(f.Name).Withheld.Bits == 0)
+// keep plans for a staged file and stamps it, if it is the last copy's own and needs no change. Most files of a later sync are such,
+// and cost one look. Their access lists go unread, which is safe: a list stays with its inode, and the next notice finds it.
+func (p *accessPlan) keep(fsys disk.FS, file int, mark uint64) bool {
+	name := p.layout.Files[file].Name
+	g, _ := p.last.grants.Get(name)
+	info, found, _ := disk.StatIn(fsys, p.last.out, name)
+	if found = markOf(info) == mark && found; !found || g.Unknown || g.Folder || g.ID != info.ID {
+		return false
+	}
+	g.Source = cmp.Or(p.sourceMode(name, false), g.Source)
+	asLeft := info.Perm == g.Left.Perm && info.Owner == g.Left.Owner && info.Group == g.Left.Group
+	if !asLeft || !g.has(g.due(name, p.last.rules.Rules)) || p.last.out != p.out && !g.ReadOnly {
+		return false
+	}
+	p.grants.Set(name, g)
+	p.stamping.add(file, name, info, withheld{})
+	return true
 }
 
-// addFile is add for a file that has yet to be looked at.
-func (p *accessPlan) addFile(fsys disk.FS, file int, name string) (info disk.Info, ready bool, err error) {
-	info, exists, err := disk.StatIn(fsys, p.files.stage, name)
-	if exists {
-		ready, err = p.add(fsys, file, name, info)
-	}
-	return info, ready, err
+// separateShared puts on the stage a copy of each published file whose access must change, and that has a name which must keep it.
+func (p *accessPlan) separateShared() error {
+	return eachEntry(p.fs, p.last.grants, func(fsys disk.FS, name string, g grant) error {
+		next, _, differs := p.last.review(name, g, p.sourceMode)
+		if !differs || g.Folder {
+			return nil
+		}
+		file, listed := p.files.index.Find(name)
+		if info, _, _ := disk.StatIn(fsys, p.out, name); !listed || !p.last.sharesBeyond(fsys, name, info, next.Source != g.Source) {
+			return nil
+		}
+		_, err := p.ownCopy(file)
+		return err
+	})
 }
 
-// add plans for one entry of the stage, after its folder. It reports whether that is a file which will be published just as info has it.
-func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (ready bool, err error) {
-	if info.Type == fs.ModeSymlink {
-		return false, nil
-	}
-	path, isFolder := disk.Join(p.files.stage, name), info.Type.IsDir()
-	have, err := disk.AccessOf(fsys, path, info)
-	if err != nil {
-		return false, err
-	}
-	want, owed, replaced, err := p.handedOn(fsys, name, info, have)
-	if err != nil {
-		return false, err
-	}
-	if name == "" && p.policy.LostAccess != nil {
-		if lost, ok := p.policy.LostAccess(isFolder); ok && replaced == 0 {
-			want = lost
-		} else if ok { // either it or the other model may have been closed last
-			want = want.Intersect(lost)
+func (p *accessPlan) indexLast() {
+	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
+		for _, g := range p.last.grants.All() {
+			ids = append(ids, g.ID)
 		}
-	}
-	entry, isListed, copied := dataset.File{Name: name, Mode: info.Type}, file != unlisted, false
-	if isListed {
-		entry = p.layout.Files[file]
-	}
-	entry = p.policy.withMode(entry)
-	regains := regained(owed, entry)
-	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
-
-	known := 1 // of the file's names: this one, and any in the copy before
-	if replaced == info.ID || !isFolder && info.Links > 1 && p.inLastCopy(info.ID) {
-		known++
-	}
-	switch {
-	case isFolder:
-	case info.Links <= 1 || info.Links == known && p.last.out == p.out: // the other name is about to go
-	default:
-		// The file is shared. It must not be opened up, nor an agent's other versions be written through this one.
-		shared := have
-		if shared.Perm &= want.Perm; p.last.out != p.out {
-			shared.Perm &^= disk.AllWrite
-		}
-		sameUsers := have.Owner == want.Owner && have.SameUsers(want)
-		if sameUsers && fits(shared.Perm, entry) && regains&^shared.Perm == 0 && (shared == have || info.Links == known) {
-			if want = shared; want != have && p.anyOwed && p.last.out != p.out {
-				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
-				p.mu.Lock()
-				p.narrowed.add(narrowing)
-				p.mu.Unlock()
+		slices.Sort(ids)
+		return ids
+	})
+	p.withheldByID = sync.OnceValue(func() map[uint64]fs.FileMode {
+		byID := map[uint64]fs.FileMode{}
+		for name, g := range p.last.grants.All() {
+			if bits := p.last.rules.Apply(g.entry(name)).Perm &^ g.Left.Perm &^ g.Source; bits != 0 && g.Source != 0 && !g.Folder {
+				byID[g.ID] = bits
 			}
-		} else if !isListed {
-			return false, nil
-		} else if have, err = p.ownCopy(file); err != nil { // a name that may be the user's keeps its mode
-			return false, err
-		} else {
-			copied = true
+		}
+		return byID
+	})
+}
+
+// noFile stands for the number of a folder, which the dataset need not list.
+const noFile = -1
+
+// addFile plans for one of the dataset's files, and stamps it at once if it needs no change.
+func (p *accessPlan) addFile(fsys disk.FS, file int) error {
+	name := p.layout.Files[file].Name
+	info, have, found, err := accessAt(fsys, p.files.stage, name)
+	if !found {
+		return err
+	}
+	ready, err := p.add(fsys, file, name, info, have)
+	if ready && p.stamping != nil {
+		p.stamping.add(file, name, info, p.withheld(name))
+	}
+	return err
+}
+
+// add plans for one entry of the stage, after its folder. It reports whether that will be published just as info has it.
+func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info, have disk.Access) (ready bool, err error) {
+	g, err := p.handedOn(fsys, name, info, have)
+	if err != nil {
+		return false, err
+	}
+	g.Source = cmp.Or(p.sourceMode(name, g.Folder), g.Source)
+	due, ready := g.due(name, p.last.rules.Rules), true
+	if g.Left == have && g.has(due) {
+		due = have
+	} else {
+		g.Refused = 0
+	}
+	if !g.Folder && info.Links > 1 {
+		if !p.mayShare(&g, &due, info, have) {
+			if have, err = p.ownCopy(file); err != nil {
+				return false, err
+			}
+			ready = false
 		}
 	}
-	g := grant{Access: want, differs: want != have, withheld: withholding(owed, want)}
-	if isFolder || g.differs || owed != 0 {
+	if ready = ready && due == have; !ready {
+		p.pending.Add(strings.Clone(name))
+	}
+	g.ID, g.Left = info.ID, due
+	p.grants.Set(strings.Clone(name), g)
+	return ready, nil
+}
+
+// mayShare reports whether a staged file can keep its other names. Those must keep their access, and may be the user's.
+// But no version may be written through another, so a file that only the last version has too becomes read-only in both.
+func (p *accessPlan) mayShare(g *grant, due *disk.Access, info disk.Info, have disk.Access) bool {
+	onlyInLast := func() bool {
+		if p.repair || info.Links != 2 {
+			return false
+		} else if g.ID == info.ID {
+			return true
+		}
+		_, found := slices.BinarySearch(p.lastIDs(), info.ID)
+		return found
+	}
+	if p.last.out == p.out {
+		return *due == have || onlyInLast() // that name is about to go
+	}
+	protected, shared := have, *due
+	protected.Perm &^= disk.AllWrite
+	if shared.Perm &^= disk.AllWrite; shared != protected || shared != have && !onlyInLast() {
+		return false
+	}
+	if g.ReadOnly, *due = true, shared; shared != have {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.protected = append(p.protected, info.ID)
+	}
+	return true
+}
+
+// handedOn returns the last copy's grant for a name, or makes one from what the name's folder hands down.
+func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (grant, error) {
+	folder := info.Type.IsDir()
+	g, recorded := p.last.grants.Get(name)
+	if recorded = recorded && !g.Unknown; !recorded && p.lastAt { // the user may have put something under that name
+		old, a, found, err := accessAt(fsys, p.last.out, name)
+		if g, recorded = (grant{Folder: old.Type.IsDir(), Base: a, Capped: true}), found; err != nil && (name == "" || unlessDenied(err) != nil) {
+			return g, err
+		} else if err != nil { // its folder is closed to this user, and it may be anybody's secret
+			g, recorded = grant{Folder: folder, Base: have, Capped: true}, true
+			g.Base.Perm, g.Base.ACL, g.Base.DefaultACL = have.Perm&^0o077, "", ""
+		}
+	}
+	if recorded {
+		if g.Base = g.Base.Succeeding(g.Folder, folder); g.Folder != folder {
+			g = grant{Folder: folder, Base: g.Base, Capped: g.Capped}
+			g.Base.Perm |= have.Perm & disk.OwnerWrite
+		}
+		return g, nil
+	}
+	g = grant{Folder: folder, Base: have}
+	if !folder && info.Links > 1 { // it has been renamed, and brings the mode of its old name
+		g.Base.Perm |= p.withheldByID()[info.ID]
+	}
+	if name != "" {
+		parent, _ := p.grants.Get(disk.Parent(name))
+		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
+		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
+	}
+	return g, nil
+}
+
+// apply saves what was noticed in the last copy, and gives everything on the stage its access. The next sync makes that durable.
+func (p *accessPlan) apply() error {
+	if slices.Sort(p.protected); len(p.protected) > 0 { // first, or the change would pass for the operator's
+		p.last.unsaved = true
+		_, _ = rewriteGrants(p.fs, p.last.grants, func(_ disk.FS, _ string, g grant) (grant, error) {
+			_, shared := slices.BinarySearch(p.protected, g.ID)
+			g.ReadOnly = g.ReadOnly || shared && !g.Folder
+			return g, nil
+		})
+	}
+	if p.repair && p.grants.Empty() {
+		return nil
+	}
+	if err := p.saveLast(); err != nil {
+		return err
+	}
+	err := eachEntry(p.fs, p.pending.Map, func(fsys disk.FS, name string, _ struct{}) error {
+		g, _ := p.grants.Get(name)
+		path := disk.Join(p.files.stage, name)
+		p.files.relisted(path)
+		g, err := g.set(fsys, path, g.Left)
 		p.grants.Set(name, g)
-		return false, nil
+		return err
+	})
+	if err != nil {
+		return err
+	} else if !p.repair {
+		p.last = nil // it is large
+		return p.writeGrants(state.Granting, p.grants)
 	}
-	return !copied, nil
+	for _, g := range p.grants.All() {
+		if g.Folder && g.Left.Perm&disk.OwnerWrite == 0 {
+			return p.last.announceMove()
+		}
+	}
+	return nil
 }
 
-// handedOn returns the access that an entry would get if the source gave no mode, the bits that
-// earlier modes have withheld from it, and the ID of what it replaces, or 0.
-func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
-	model, owing, isFolder := p.last.out, p.receipt, info.Type.IsDir()
-	old, exists := disk.Info{}, false
-	if !p.lastGone {
-		old, exists, err = disk.StatIn(fsys, model, name)
+// saveLast saves the records of the last copy, unless the stage is about to replace that.
+func (p *accessPlan) saveLast() error {
+	if p.lastAt && (p.last.interrupted || p.repair || p.last.out != p.out) {
+		return p.last.save()
 	}
-	if err == nil && !exists && p.policy.Kept != "" {
-		model, owing = p.policy.Kept, p.keptReceipt
-		old, exists, _ = disk.StatIn(fsys, model, name) // it is only a guide
+	return p.last.rules.save()
+}
+
+// withheld returns what the receipt is to say of an entry.
+func (p *accessPlan) withheld(name string) withheld {
+	if name != "" {
+		return withheld{}
 	}
-	switch want = have; {
-	case errors.Is(err, fs.ErrPermission) && !p.repair && name != "": // its folder is closed to this user, and it may be anybody's secret
-		want = have.Within(p.folderOf(name), isFolder)
-		want.Perm, want.ACL, want.DefaultACL = want.Perm&^0o077, "", ""
-	case err != nil:
-		return want, 0, 0, err
-	case exists && old.Type&^fs.ModeDir == 0:
-		if old != info || isFolder { // or else the two are one file
-			want, err = disk.AccessOf(fsys, disk.Join(model, name), old)
+	g, _ := p.grants.Get(name)
+	return g.closedBySource()
+}
+
+// commit follows the move, and makes the plan's grants those of the output.
+func (p *accessPlan) commit() error {
+	if !p.repair {
+		if err := p.fs.Rename(p.path(state.Granting), p.path(state.Granted)); err != nil {
+			return err
 		}
-		if owed = owing.owed(name, old, want); old.Type.IsDir() != isFolder {
-			widest := disk.Access{Perm: want.Perm | owed}.Succeeding(!isFolder, isFolder)
-			owed = widest.Perm &^ want.Succeeding(!isFolder, isFolder).Perm
-			if isFolder { // the file may be read-only only because versions have shared it
-				want.Perm |= have.Perm & disk.OwnerWrite
-			}
-		}
-		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
-	case name != "":
-		want = have.Within(p.folderOf(name), isFolder)
-		if !isFolder && info.Links > 1 && p.anyOwed { // it has been renamed, and brings the mode of its old name
-			widest := have
-			widest.Perm |= p.withheldByID()[info.ID].from(have)
-			owed = widest.Within(p.folderOf(name), false).Perm &^ want.Perm
+		return disk.Fatal(p.fs.SyncDir(p.dir))
+	}
+	for name, g := range p.grants.All() {
+		if info, exists, _ := disk.StatIn(p.fs, p.out, name); exists && info.ID == g.ID { // a folder that was there has stayed
+			p.last.grants.Set(strings.Clone(name), g)
+			p.last.unsaved = true
 		}
 	}
-	if p.anyNoted && !exists {
-		if had, ok := p.last.notedAccess(name); ok {
-			want = had.Succeeding(false, isFolder)
-		}
+	if top, _ := p.last.grants.Get(""); top.Folder { // mete has moved its change time, if it put a name or a time there
+		p.last.topSeen, _ = p.fs.Stat(p.out)
 	}
-	return want, owed, 0, nil
+	return p.last.follow(p.sourceMode)
 }

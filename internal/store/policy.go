@@ -1,10 +1,6 @@
 package store
 
-import (
-	"io/fs"
-
-	"mete/internal/disk"
-)
+import "io/fs"
 
 // A Policy is the operator's say in what happens at the output.
 type Policy struct {
@@ -14,11 +10,11 @@ type Policy struct {
 	DeleteForeign bool
 	// AllowEmpty lets a dataset with no files replace a copy that has some.
 	AllowEmpty bool
-	// Like, if not empty, is the copy whose owners and permissions a new one
-	// takes over. Otherwise that is the one which it replaces.
+	// Like, if not empty, is the copy that a new one follows, and in which the operator may have changed permissions.
+	// Otherwise that is the one which it replaces.
 	Like string
-	// Kept, if set, is another copy, as Locate names it. What replaces nothing takes its access from there.
-	Kept string
+	// Overrides, if not nil, is used in place of the overrides file in the output's own state folder.
+	Overrides *Overrides
 	// Lender, if set, is a finished copy, as Locate names it, whose files this store reads where they stand. Such a store
 	// has no output. It keeps on its stage any file that it must write, and Publish moves nothing.
 	Lender string
@@ -26,8 +22,6 @@ type Policy struct {
 	TopMode fs.FileMode
 	// Modes has, by name, those of files and folders for which the dataset has none.
 	Modes map[string]fs.FileMode
-	// LostAccess, if not nil, returns what the copy in use would have handed on to the new one's top, if that copy is gone.
-	LostAccess func(isFolder bool) (disk.Access, bool)
 	// Handover, if not nil, is from a store that this process has just closed at this output.
 	Handover *Handover
 	// SetAside, if not nil, is told where things were put that mete would not

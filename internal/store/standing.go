@@ -1,88 +1,304 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
-// A standing copy is a published one whose access is read or changed. Its receipt is kept in step, or
-// mete's own chmod would pass for the operator's. Calls for different entries may overlap.
+// A standing copy is a published one, with the records of its access. This file gives it the access that is due, in place.
 type standing struct {
 	home
-	owing     func() *receipt
-	changed   *sorted.Map[accessChange]
-	replacing sync.Mutex // held to put another inode in a file's place
+	rules  *rulesFile
+	grants *sorted.Map[grant]
+	// borrowed means that the copy follows another overrides file, so that its grants are only read.
+	borrowed bool
+	// interrupted means that a move was cut short, and may have left a read-only folder writable.
+	interrupted bool
+
+	unsaved bool       // the table on the disk is not grants
+	dirty   sorted.Set // the names whose access must be durable before that table says so
+	topSeen disk.Info  // the top as it stood when its access was last seen to, if that is news to the receipt
+
+	receipt   func() *receipt // nil if there is none
+	plain     func() (func(folder bool) disk.Access, error)
+	others    func() []string // the other copies that follow the same overrides
+	replacing sync.Mutex      // held to put another inode in a file's place
 }
 
-// A standingEntry is a file or folder of such a copy.
-type standingEntry struct {
-	disk.Access
-	owed fs.FileMode
-	info disk.Info
-}
-
-// An accessChange is what the receipt must learn of a call to set.
-type accessChange struct {
-	withheld withheld
-	from, to int64 // the change time
-}
-
-func (h home) standing() *standing {
-	return &standing{home: h, owing: sync.OnceValue(h.withheldEntries), changed: sorted.NewMap(func(c *sorted.Coder, a, before *accessChange) {
-		sorted.Number(c, &a.withheld.Bits, before.withheld.Bits)
-		sorted.Number(c, &a.withheld.Left, before.withheld.Left)
-		sorted.Number(c, &a.from, before.from)
-		sorted.Number(c, &a.to, before.to)
-	})}
-}
-
-func openStanding(out string, p Policy) (*standing, error) {
-	h, err := newHome(disk.OS, out)
-	h.policy = p
-	return h.standing(), err
-}
-
-// find reports false for whatever is no file or folder, or cannot be looked at.
-func (c *standing) find(fsys disk.FS, name string) (e standingEntry, found bool) {
-	if e.info, found, _ = disk.StatIn(fsys, c.out, name); !found || e.info.Type&^fs.ModeDir != 0 {
-		return e, false
+// standing reads the grants of the copy at the output.
+func (h home) standing(rules *rulesFile) (c *standing, err error) {
+	c = &standing{home: h, rules: rules, dirty: sorted.NewSet(), plain: sync.OnceValues(h.plainAccess)}
+	c.receipt = sync.OnceValue(func() *receipt {
+		r, _ := h.currentReceipt()
+		return r
+	})
+	c.others = sync.OnceValue(func() []string {
+		if h.policy.Overrides == nil {
+			return nil
+		}
+		return slices.DeleteFunc(h.policy.Overrides.Copies(), func(other string) bool { return other == h.out })
+	})
+	if _, c.interrupted, err = disk.Stat(h.fs, h.path(state.Granting)); err != nil {
+		return nil, err
+	} else if c.interrupted {
+		if c.grants, err = h.arrivedGrants(); err != nil {
+			return nil, err
+		}
 	}
-	a, err := disk.AccessOf(fsys, disk.Join(c.out, name), e.info)
-	e.Access, e.owed = a, c.owing().owed(name, e.info, a)
-	return e, err == nil
+	if c.unsaved = c.grants != nil; c.grants == nil {
+		c.grants, err = h.readGrants(state.Granted)
+	}
+	if c.grants == nil {
+		c.grants = unknownGrants(c.receipt())
+	}
+	return c, err
 }
 
-// set takes what find has returned, with the access and the owed bits that it is to have.
-func (c *standing) set(fsys disk.FS, name string, e standingEntry) error {
-	if err := fsys.SetAccess(disk.Join(c.out, name), e.Access); err != nil {
+// arrivedGrants returns the table of a Publish that was cut short after its move, or nil.
+func (h home) arrivedGrants() (*sorted.Map[grant], error) {
+	grants, err := h.readGrants(state.Granting)
+	if grants == nil {
+		return nil, err
+	}
+	g, _ := grants.Get("")
+	if top, exists, err := disk.Stat(h.fs, h.out); !exists || top.ID != g.ID {
+		return nil, err
+	}
+	return grants, nil
+}
+
+// announceMove comes before anything is moved in or out of the copy's read-only folders, which must be made writable for that.
+func (c *standing) announceMove() error {
+	if _, announced, err := disk.Stat(c.fs, c.path(state.Granting)); announced || err != nil {
 		return err
 	}
-	now, _, _ := disk.StatIn(fsys, c.out, name)
-	c.changed.Set(strings.Clone(name), accessChange{withholding(e.owed, e.Access), e.info.Changed, now.Changed})
+	return disk.WriteFile(c.fs, c.path(state.Granting), nil)
+}
+
+func (c *standing) dirtied(name string) { c.dirty.Add(strings.Clone(name)) }
+
+// save writes the overrides, and then the grants.
+func (c *standing) save() error {
+	if err := c.rules.save(); err != nil || c.borrowed {
+		return err
+	}
+	if _, exists, err := disk.Stat(c.fs, c.dir); !exists {
+		return err
+	}
+	if g, _ := c.grants.Get(""); c.topSeen != (disk.Info{}) {
+		now, _ := c.fs.Stat(c.out)
+		c.restampTop(g.closedBySource(), c.topSeen, now)
+		c.topSeen = disk.Info{}
+	}
+	if !c.unsaved {
+		return nil
+	}
+	// If a power cut undid a chmod that the table has, that would pass for the operator's opening of the file.
+	if err := c.syncDirty(); err != nil {
+		return err
+	}
+	err := c.writeGrants(state.Granted, c.grants)
+	c.unsaved = err != nil
+	return disk.UnlessFull(err) // the old table opens nothing
+}
+
+// syncEach is the most names that are synced one by one, if the whole disk can be.
+const syncEach = 64
+
+func (c *standing) syncDirty() error {
+	dirty := c.dirty
+	c.dirty = sorted.NewSet()
+	if dirty.Len() > syncEach {
+		if f, err := c.fs.OpenFile(c.path(state.Published), os.O_RDONLY); err == nil {
+			defer f.Close()
+			if err := f.SyncAll(); !errors.Is(err, errors.ErrUnsupported) {
+				return disk.Fatal(err)
+			}
+		}
+	}
+	return eachEntry(c.fs, dirty.Map, func(fsys disk.FS, name string, _ struct{}) error {
+		if err := fsys.SyncDir(disk.Join(c.out, name)); !disk.Missing(err) && !errors.Is(err, fs.ErrPermission) {
+			return disk.Fatal(err)
+		}
+		return nil
+	})
+}
+
+// follow comes after notice. It gives every entry the access that is due, and saves the records. If modes is not nil, it has the source's
+// modes of today, and an entry that the operator has opened further than those is closed again.
+func (c *standing) follow(modes sourceMode) error {
+	unrecorded := c.rules.save()
+	if unrecorded != nil && !disk.Full(unrecorded) {
+		return unrecorded
+	}
+	changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+		next, due, differs := c.review(name, g, modes)
+		if name == "" && next.Source != g.Source && c.topSeen == (disk.Info{}) {
+			c.topSeen, _ = fsys.Stat(c.out)
+		}
+		if !differs {
+			return next, nil
+		}
+		next, err := c.change(fsys, name, next, due, next.Source != g.Source)
+		if errors.Is(err, fs.ErrPermission) && (modes == nil || g.Left.Perm&^due.Perm == 0) { // it may be another user's
+			return g, nil
+		}
+		return next, err
+	})
+	if c.unsaved = c.unsaved || changed; unrecorded != nil { // the old table lets the next run notice the same again
+		return err
+	}
+	if err = cmp.Or(err, c.save()); err != nil || c.unsaved {
+		return err
+	}
+	if _, announced, _ := disk.Stat(c.fs, c.path(state.Granting)); announced {
+		c.interrupted = false
+		return c.folder().Remove(state.Granting)
+	}
 	return nil
 }
 
-// save ends the changes.
-func (c *standing) save() {
-	if c.changed.Empty() {
-		return
+// review returns an entry's grant with the source's mode of today, the access that is due, and whether the entry must be given that.
+func (c *standing) review(name string, g grant, modes sourceMode) (next grant, due disk.Access, differs bool) {
+	if g.Unknown {
+		return g, due, false
+	} else if modes != nil {
+		g.Source = cmp.Or(modes(name, g.Folder), g.Source)
 	}
-	r, err := c.readReceipt(state.Published)
-	if r == nil || err != nil {
-		return
+	due = g.due(name, c.rules.Rules)
+	asAllowed := c.rules.Apply(g.entry(name))
+	if g.ReadOnly {
+		asAllowed.Perm &^= disk.AllWrite
 	}
-	for name, change := range c.changed.All() {
-		if e, named := r.entries.Get(name); named {
-			if e.Withheld = change.withheld; name == "" && (e.Type.IsDir() || e.Changed == change.from) { // a file's may also show an edit
-				e.Changed = change.to
-			}
-			r.entries.Set(name, e)
+	return g, due, !g.has(due) && (g.Left != asAllowed || modes != nil && !fits(g.Left.Perm, g.source()))
+}
+
+// change gives an entry an access, unless somebody has changed it since notice. bySource means that the other copies are not to follow.
+func (c *standing) change(fsys disk.FS, name string, g grant, due disk.Access, bySource bool) (grant, error) {
+	info, have, found, err := accessAt(fsys, c.out, name)
+	if !found || info.ID != g.ID || have != g.Left {
+		return g, err
+	}
+	if name == "" && c.topSeen == (disk.Info{}) {
+		c.topSeen = info
+	}
+	if c.sharesBeyond(fsys, name, info, bySource) { // on a full disk the other names change too
+		if err := disk.UnlessFull(c.unshare(name, info, due)); err != nil {
+			return g, err
 		}
 	}
-	_ = c.writeReceipt(state.Published, r) // or else those stay closed
+	c.dirtied(name)
+	return g.set(fsys, disk.Join(c.out, name), due)
+}
+
+// sharesBeyond reports whether a file has a name whose access must stay as it is, such as one in the user's backup.
+func (c *standing) sharesBeyond(fsys disk.FS, name string, info disk.Info, bySource bool) bool {
+	if info.Type != 0 || info.Links <= 1 {
+		return false
+	} else if bySource {
+		return true
+	}
+	names := 1
+	for _, other := range c.others() {
+		if twin, _, _ := disk.StatIn(fsys, other, name); twin.ID == info.ID {
+			names++
+		}
+	}
+	return names < info.Links
+}
+
+// unshare gives a file an inode of its own.
+func (c *standing) unshare(name string, info disk.Info, a disk.Access) error {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	path := disk.Join(c.out, name)
+	folder, err := c.fs.Stat(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if name != "" && folder.Perm&disk.OwnerWrite == 0 {
+		if err := c.announceMove(); err != nil {
+			return err
+		}
+		defer c.fs.Unprotect(filepath.Dir(path))()
+	}
+	next := c.path("unshared" + disk.TempSuffix)
+	err = disk.Replace(c.fs, path, next, func(to disk.File) error {
+		return cmp.Or(disk.CopyInto(c.fs, to, path), c.fs.SetTime(next, info.Modified), c.fs.SetAccess(next, a))
+	})
+	if name == "" {
+		return err
+	}
+	return cmp.Or(err, c.fs.SetTime(filepath.Dir(path), folder.Modified))
+}
+
+// closeLikewise narrows a copy that is not in use to what the overrides allow. It opens nothing, since
+// that copy may hold what a later release has withdrawn. A file that the two share has been seen to.
+func (c *standing) closeLikewise(out string) error {
+	idle, err := c.policy.Overrides.open(out, Policy{})
+	if idle == nil {
+		return err
+	}
+	changed, err := rewriteGrants(idle.fs, idle.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+		due := g.due(name, c.rules.Rules)
+		closed := func(a disk.Access) disk.Access {
+			a.Owner, a.Perm = due.Owner, a.Perm&(due.Perm|^fs.ModePerm)
+			return narrowed(a, due)
+		}
+		if g.Unknown || g.has(due) || closed(g.Left) == g.Left {
+			return g, nil
+		}
+		info, have, found, err := accessAt(fsys, idle.out, name)
+		if inUse, _ := c.grants.Get(name); !found || inUse.ID == info.ID || closed(have) == have {
+			if found && have == due {
+				g.Left = have
+				idle.dirtied(name)
+			}
+			return g, unlessDenied(err)
+		}
+		next := g
+		next.ID, next.Left = info.ID, have
+		if next, err = idle.change(fsys, name, next, closed(have), false); err != nil || have != g.Left { // Admit must still see that difference
+			return g, unlessDenied(err)
+		}
+		return next, nil
+	})
+	idle.unsaved = idle.unsaved || changed
+	return cmp.Or(err, idle.save())
+}
+
+func unlessDenied(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// refit mends the times of a published output.
+func (s *Store) refit() error {
+	if !s.files.misfitting.Load() {
+		return nil
+	}
+	mistimed := errors.New("a file has another time than the source's")
+	err := s.eachOutput(func(fsys disk.FS, _ int, f dataset.File) error {
+		if info, exists, _ := disk.StatIn(fsys, s.out, f.Name); exists && regular(f) && info.Type == 0 && info.Links <= 1 && !hasTime(info, f) {
+			return mistimed
+		}
+		return nil
+	})
+	if errors.Is(err, mistimed) {
+		return s.retimeOutput()
+	}
+	return err
 }

@@ -1,0 +1,298 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/overrides"
+	"mete/internal/state"
+)
+
+// A rulesFile is an overrides file as it was read.
+type rulesFile struct {
+	*overrides.Rules
+	folder   state.Folder
+	contents []byte
+	// lost means that the file is missing or empty. That must open nothing, so the rules are then worked out again from the copy.
+	lost bool
+}
+
+var errRulesEdited = errors.New("it was edited while mete was adding to it; run again")
+
+// readRules reads the overrides in a state folder. If there are none, those in the folders to fall back on will do.
+func readRules(folder state.Folder, fallBack ...state.Folder) (*rulesFile, error) {
+	f := &rulesFile{folder: folder}
+	for i, from := range append([]state.Folder{folder}, fallBack...) {
+		contents, err := disk.ReadFile(from.FS, from.Path(state.Overrides))
+		if disk.Missing(err) {
+			contents, err = nil, nil
+		}
+		if err == nil {
+			f.Rules, err = overrides.Parse(contents)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("can't use %s, so no permission is changed and no new copy is put in place until you correct it: %w", from.Path(state.Overrides), err)
+		}
+		if i == 0 {
+			f.contents = contents
+		}
+		if f.lost = len(contents) == 0; !f.lost {
+			break
+		}
+	}
+	return f, nil
+}
+
+// save writes the rules if the file does not have them.
+func (f *rulesFile) save() error {
+	if !f.Changed() && (f.lost || len(f.contents) > 0) {
+		return nil
+	}
+	path, text := f.folder.Path(state.Overrides), f.Text()
+	if bytes.Equal(text, f.contents) {
+		return nil
+	}
+	err := disk.Replace(f.folder.FS, path, path+disk.TempSuffix, func(to disk.File) error {
+		if _, err := to.WriteAt(text, 0); err != nil {
+			return err
+		} else if err := to.Sync(); err != nil { // before the last look, which the rename then follows at once
+			return err
+		}
+		now, err := disk.ReadFile(f.folder.FS, path)
+		if err != nil && !disk.Missing(err) {
+			return err
+		} else if !bytes.Equal(now, f.contents) {
+			return errRulesEdited
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("can't record a change of permissions in %s: %w", path, disk.Explain(err))
+	}
+	f.contents = text
+	return nil
+}
+
+// Overrides is one overrides file that holds for several copies, as for an agent's versions.
+// The caller keeps other processes away from them all.
+type Overrides struct {
+	// Out is the output whose state folder has the file.
+	Out string
+	// Copies lists the copies, as Locate names them.
+	Copies func() []string
+	// InUse reports whether a copy is the one in which a chmod speaks for them all.
+	InUse func(out string) bool
+
+	mu   sync.Mutex // held to read or change the file, or a copy's grants
+	seen sighting   // by the last Watch that looked at everything
+}
+
+// A sighting sums up what Watch looks at each time. It is a hint of when to look further, and decides nothing.
+type sighting struct {
+	top   disk.Info
+	rules string
+}
+
+// rules reads the overrides that hold for the output.
+func (h home) rules(fallBack ...state.Folder) (*rulesFile, error) {
+	folder := h.folder()
+	if o := h.policy.Overrides; o != nil {
+		var err error
+		if folder, err = state.FolderOf(disk.OS, o.Out); err != nil {
+			return nil, err
+		}
+	}
+	return readRules(folder, fallBack...)
+}
+
+// lock waits until nothing else in this process works on the overrides. A nil o stands for the file of a single output.
+func (o *Overrides) lock() (unlock func()) {
+	if o == nil {
+		return func() {}
+	}
+	o.mu.Lock()
+	return o.mu.Unlock
+}
+
+// open reads the records of a copy. It returns nil if the copy or its state folder is not there.
+func (o *Overrides) open(out string, p Policy) (*standing, error) {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return nil, err
+	}
+	if _, exists, err := disk.Stat(h.fs, h.out); !exists || !disk.OwnsFolder(h.dir) {
+		return nil, err
+	}
+	p.Overrides = o
+	h.policy = p
+	rules, err := h.rules()
+	if err != nil {
+		return nil, err
+	}
+	return h.standing(rules)
+}
+
+// Notice records what the operator has changed in the copy that is in use, or has been until now. It can leave out the top.
+func (o *Overrides) Notice(out string, withTop bool) error {
+	defer o.lock()()
+	c, err := o.open(out, Policy{})
+	if c == nil {
+		return err
+	}
+	return c.noticeAndSave(scrutiny{trusted: true, only: func(name string, _ grant) bool { return withTop || name != "" }})
+}
+
+// NoticeSome records where the operator has closed some names of a copy that an earlier release made.
+func (o *Overrides) NoticeSome(out string, which func(name string) bool) error {
+	defer o.lock()()
+	c, err := o.open(out, Policy{})
+	if c == nil {
+		return err
+	}
+	return c.noticeAndSave(scrutiny{only: func(name string, g grant) bool { return g.Unknown && which(name) }})
+}
+
+// NoticeTop records the access that the top of a copy had, if no rule gives it one. The copy is gone.
+func (o *Overrides) NoticeTop(a disk.Access, folder bool) error {
+	defer o.lock()()
+	h, err := newHome(disk.OS, o.Out)
+	if err != nil {
+		return err
+	}
+	rules, err := h.rules()
+	if err != nil {
+		return err
+	}
+	plain, err := h.plainAccess()
+	if err != nil {
+		return err
+	}
+	g := grant{Folder: folder, Base: plain(folder)}
+	a.ACL = disk.BeyondMode(a.ACL)
+	stated := overrides.Changes(g.Base, a, folder).Only(func(f overrides.Field) bool { return !rules.Cover("", f) })
+	rules.Record(func(yield func(overrides.Observed) bool) {
+		yield(overrides.Observed{Entry: g.entry(""), Stated: stated, Fit: g.fit})
+	})
+	return rules.save()
+}
+
+// Admit gives the access that is due to a copy that is about to come into use. Whatever the operator has closed there stays closed, and is
+// recorded. So is whatever is closed in the folders that have been in use in its place, which are no copies of mete's.
+func (o *Overrides) Admit(out string, foreign ...string) error {
+	defer o.lock()()
+	c, err := o.open(out, Policy{})
+	if c == nil {
+		return err
+	}
+	if err := c.notice(scrutiny{}); err != nil {
+		return err
+	}
+	for _, folder := range foreign {
+		if err := c.notice(scrutiny{elsewhere: folder}); err != nil {
+			return err
+		}
+	}
+	return c.follow(nil)
+}
+
+// Watch records what the operator has changed in the copy that is in use, applies the overrides to it, and closes the other copies
+// likewise. Unless it is to be thorough, it does so only if the top or the file has changed.
+func (o *Overrides) Watch(out string, thorough bool) error {
+	if !o.mu.TryLock() { // a copy is being published or admitted, which sees to the same
+		return nil
+	}
+	defer o.mu.Unlock()
+	out, err := state.Locate(out)
+	if err != nil {
+		return err
+	}
+	text, _ := disk.ReadFile(disk.OS, state.Overrides.In(state.Dir(o.Out)))
+	top, _ := disk.OS.Stat(out)
+	if !thorough && o.seen == (sighting{top, string(text)}) {
+		return nil
+	}
+	c, err := o.open(out, Policy{})
+	if c == nil {
+		return err
+	}
+	if err := c.notice(scrutiny{trusted: true}); err != nil {
+		return err
+	} else if err := c.follow(nil); err != nil {
+		return err
+	}
+	if string(c.rules.contents) != o.seen.rules {
+		for _, other := range c.others() {
+			err = errors.Join(err, c.closeLikewise(other))
+		}
+	}
+	o.seen = sighting{top, string(c.rules.contents)}
+	return err
+}
+
+// Refit has a copy that no job is working on follow the overrides, and the modes that only the policy has.
+func Refit(out string, p Policy) error {
+	defer p.Overrides.lock()()
+	c, err := p.Overrides.open(out, p)
+	if c == nil {
+		return err
+	}
+	if err := c.noticeIfInUse(scrutiny{final: true}); err != nil {
+		return err
+	}
+	return c.follow(p.sourceMode)
+}
+
+// FilesFit reports whether the files of a copy agree with the modes that only the policy has.
+func FilesFit(out string, p Policy) bool {
+	if len(p.Modes) == 0 {
+		return true
+	}
+	defer p.Overrides.lock()()
+	c, err := p.Overrides.open(out, p)
+	if c == nil || c.notice(scrutiny{trusted: true}) != nil { // nothing is saved
+		return c == nil && err == nil
+	}
+	for name, mode := range p.Modes {
+		if g, _ := c.grants.Get(name); mode.IsRegular() && g.ID != 0 && !g.Folder {
+			was := g.due(name, c.rules.Rules)
+			if g.Source = cmp.Or(mode.Perm(), g.Source); g.due(name, c.rules.Rules) != was || !fits(g.Left.Perm, g.source()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// withMode gives an entry the source's mode, if only the policy has that. The dataset need not list it.
+func (p Policy) withMode(f dataset.File) dataset.File {
+	if mode, known := p.Modes[f.Name]; known && mode.Type() == f.Mode.Type() {
+		f.Mode = mode
+	} else if f.Name == "" && f.Mode == fs.ModeDir {
+		f = topFolder(p.TopMode)
+	} else if f.Name == "" && f.Mode == 0 {
+		f.Mode = p.TopMode
+	}
+	return f
+}
+
+// A sourceMode returns the permissions that the source now gives to a file or folder, or 0 if it gives none.
+type sourceMode func(name string, folder bool) fs.FileMode
+
+func (p Policy) sourceMode(name string, folder bool) fs.FileMode {
+	f := grant{Folder: folder}.source()
+	f.Name = name
+	return p.withMode(f).Mode.Perm()
+}
+
+func (s *Store) sourceMode(name string, folder bool) fs.FileMode {
+	if file, listed := s.files.index.Find(name); listed && s.layout.Files[file].Mode.IsDir() == folder {
+		return s.policy.withMode(s.layout.Files[file]).Mode.Perm()
+	}
+	return s.policy.sourceMode(name, folder)
+}

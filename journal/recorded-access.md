@@ -1,0 +1,39 @@
+# Access follows from records
+
+**Problem.** Each copy handed its access on to the next, and mete had to tell its own `chmod` from the source's and the operator's. It used change
+times, birth times and fingerprints, in five files of `store` and one of `agent`. Ten of 14 regressions in the output were about modes, rollbacks or
+the history of versions. A `chmod` lived only in the inode, so it was lost with its version, and could not be stated at all if it changed no bit.
+
+**The rule.** Access is the source's mode, narrowing the overrides, laid over what the folder handed down. `grant.due` is that function, and
+publishing, repairs, rollbacks and edits of the file all call it. Whatever differs from the copy's table of grants becomes an override.
+
+## Where the plan did not survive
+
+| Plan | What was wrong | Built instead |
+|---|---|---|
+| Access is a pure function of the parent's access | A default list or a setgid bit on a folder would reach the files that are there already, and a run under another umask would open old files. `TestAccessListsAreHandedOn` forbids the first | Each name's *base* is recorded when it first appears |
+| Compare with the receipt | Several goroutines rewrite the receipt, and an agent's watcher would be one more. A lost update there can delete a user's file | A table of its own, `granted`. The receipt's format is unchanged |
+| Consult no timestamp | Two tests of promised behaviour need one, both for the top alone: a `chmod` that changes no bit must stand, and shutting a bad version just after a rollback must not shut the good one | Those two uses stay. The birth times, the ordering of two versions' changes and the allowance for pruning are gone |
+| Record every `chmod` | One that changes no bit [leaves the same inode as a backup does](bug-idle-chmod-goes-unseen.md) | The operator writes the line |
+| The change removes 600 lines | A text format, access lists as text, and folding a recursive command into a rule are all new | It adds about 1,000. The gain is one rule and a record that the operator can read |
+
+## Choices
+
+- **A rule for a tree also holds for later files,** so a wrong guess could open them. One is written only if the folder and everything below it
+  changed alike, or if at least 16 entries did. Exceptions are allowed, one in 16, only for a rule that opens nothing. A majority vote was rejected on paper:
+  closing 60 of 100 files would have closed every later one.
+- **A missing or empty file is lost, and is not a wish.** An editor empties a file while it saves.
+- **Only the version in use speaks.** The first form trusted every copy that a job repaired. A pinned agent checks the rejected version at each start, so
+  shutting that one closed all the others (`TestShuttingARejectedVersionClosesNoOther`).
+- **Other versions are closed, but never opened.** The operator may open a copy because the new release has withdrawn something.
+- **A shared inode is never narrowed for the source's sake.** Before, a new version narrowed the last one through their link, which then needed a chain of fingerprints.
+  Now it gets its own copy. Only the write bits go in place, and the last version's table says so first.
+- **An unchanged file costs one `stat` at a publish,** as before. The first form read each access list too, and failed the test that counts looks (8 for 6).
+  A list stays with its inode, so it can be recorded later, before the file changes.
+- **Old state needs no importer of its own.** A copy with no table is treated as one whose table is lost, with the receipt's `Withheld` bits added back.
+
+## For whoever replaces the staging folder
+
+`planAccess`, `apply` and `commit` need only a tree on the stage, and the lock of the overrides around all three. A staged file that is the last copy's own inode
+keeps its grant. A *new* name takes its base from the staged inode, so a reused staging folder must not offer an old inode under a name that the last copy lacks
+unless its access is that of a new file.
