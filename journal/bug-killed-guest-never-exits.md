@@ -11,7 +11,7 @@ had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
 
 **Cost.** A small write twice a second, while farewells arrive.
 
-**Left.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit. That is the known issue
+**A limit.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit. That is the known issue
 full-disk-loses-farewells, and it holds for farewells that find no room in a journal too. No mend is possible on a disk that takes no byte: the rerun then starts from the same state as a first run
 under that seed, and sees the same refusals as one whose fleet is late. That one must stay, since a member that never finished is waited for. Stopping the run instead would only take a server away.
 

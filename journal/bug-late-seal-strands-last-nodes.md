@@ -14,6 +14,11 @@ The importer did that already, but only for a copy that was finished under the s
 But the ceiling already allows for every page of a short table: eight always, and twenty among 800 peers. A table for 40 GB in few files has one page.
 So a stalled member that holds all its data, and has found over f members gone, now reads such a table whole (`budget/table.go`).
 
-**Left.** A longer table would pass the ceiling. With seats, pages are still picked like any piece. Restarting the member with an `--overdraft` does work.
+**A third fix.** A longer table passes the part of the ceiling that is set aside for it. But a member that had finished the same data in its last job needs none of the
+part for the data. So it reads any table that fits in what is left of its whole ceiling, with seats too. We first meant to ask only that it hold every piece. But what it holds may be
+last night's guesses, which the table can refute, and it would then need that part after all.
 
-**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, and `TestTheLastMemberReadsAShortTableForAFollowerUnderASelection`, which failed before. Their twin with a long table is expected to fail.
+**Limit.** A table may be longer than the whole ceiling, if a tiny selection is scattered over a huge tree. And the fact that the member had finished is lost at a restart, which leaves the second fix.
+To put every table into the ceiling would let each of 800 peers read 32 MB for a selection of 100 MB. Finishing is promised only while at most f are gone, so the bill wins. `--overdraft` still works.
+
+**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, and its twins with a selection and a short table, a long one, and seats.

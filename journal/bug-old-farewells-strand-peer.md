@@ -11,7 +11,7 @@ sixth waited for good.
 
 **Cost.** See there.
 
-**Left.** A member that is over ten minutes late on such a night is still left behind, or 30 s if most are. Its port refuses every call, as does that of one that has finished and left.
+**A limit.** A member that is over ten minutes late on such a night is still left behind, or 30 s if most are. Its port refuses every call, as does that of one that has finished and left.
 Whatever waits for the first waits for the second for ever, and so a peer that is run again alone would never exit. `TestARerunStaysForAReinstalledMemberThatIsAnHourLate` is expected to fail.
 
 **Tried.** To wait without end for a member that has not been heard from in this run. The late one is then served. But a rerun that leaves out one member, or beside one that has been switched off, never exits:

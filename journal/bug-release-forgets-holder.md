@@ -6,7 +6,7 @@
 
 **Cause.** A node stays for those that it has seen in a seat of this version. A new run has seen nobody.
 
-**Not mended.** Recording the holders on disk was weighed. A silent holder is waited for without end, and where there is no roster machines vanish for good.
+**A limit.** Recording the holders on disk was weighed. A silent holder is waited for without end, and where there is no roster machines vanish for good.
 One of those would then hold every later night, with no `fleet remove` to end that. A clock would only move the hour. Agents, or a roster, avoid it.
 
 **Test.** `TestAHolderThatIsCutOffAcrossAReleaseIsWaitedFor` in internal/fleettest is expected to fail.

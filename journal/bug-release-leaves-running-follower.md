@@ -12,6 +12,9 @@ would have cost requests whenever it met a stranger, and still raced a stay of t
 **Cost.** A follower with wrong flags stretches a shorter run to 30 s. A longer run exits as before.
 
 **A second fix.** A release that added or removed files looked like other data, for which [nobody may stay](bug-next-dataset-strands-join-node.md).
-So a greeting now ends with a hash of the URL and the selection. That replaced the comparison of files' names. A follower that reads another mirror is known only if `--dataset` names the data.
+So a greeting now ends with a hash of the URL and the selection. That replaced the comparison of files' names.
 
-**Test.** `TestMembersStayForAFollowerThatHasYetToNoticeARelease` in internal/fleettest, and its twin with a new file. Both failed before.
+**A third fix.** A follower that read another mirror was known only if `--dataset` named the data. With a roster the hash now leaves out the host. The harm of staying for other data was to
+strand the node of `--join`, and a roster's members wait for each other.
+
+**Test.** `TestMembersStayForAFollowerThatHasYetToNoticeARelease` in internal/fleettest, and its twins with a new file and another mirror. All failed before.

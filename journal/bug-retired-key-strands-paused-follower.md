@@ -17,7 +17,7 @@ So a follower that is alone also calls the members that only the new roster has,
 A model tester saw that in 3 runs of 6, after one rekey among four members (rekey-strands-hashless-follower). dea0d410 finishes, since it believes the retired key.
 A finished follower collected only ℓ+1 done messages. It now collects one more, and keeps its links for that up to 30 s, if k − f members can provide it.
 `TestAFollowerThatWasAwayFinishesWithNoHashWhicheverKeyIsRetired` failed in 2 runs of 5 before, and in none of 15 after.
-Two rekeys can still leave too few, and so can one in a fleet of 2f+1. Where at most ℓ old keys remain, no program could tell the copy from a forgery.
+Two rekeys can still leave too few, and so can one in a fleet of 2f+1. That is a limit: with f members down only f+1 sign at all, so no longer wait could promise a spare signature. Where at most ℓ old keys remain, no program could tell the copy from a forgery.
 `TestAFollowerThatWasAwayFinishesWithNoHashThoughKeysHaveBeenRetired` shows that case, and is expected to fail.
 
 **Test.** `TestAFollowerThatWasAwayFinishesThoughTheRosterHasChanged` and `TestAFollowerThatWasAwayFindsAMemberThatOnlyTheNewRosterHas` in internal/fleettest, which failed before.

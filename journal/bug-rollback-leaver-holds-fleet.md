@@ -7,7 +7,7 @@ The six got their copies, and were still running 750 s later.
 
 **Cause.** By reading: it still had the first version's farewells, and left once most ports had refused for 30 s. The others had dropped that record, so to them it has never finished.
 
-**Left.** No mend was tried. To the six it is just what a member is that has yet to start, and to leave without such a one would strand it. Give `--linger`, or start the peers together.
+**A limit.** To the six it is just what a member is that has yet to start, and to leave without such a one would strand it. Give `--linger`, or start the peers together.
 
 **Test.** `TestAMemberThatLeftBeforeTheOthersBeganHoldsNobody` shows the wait in one core, and is expected to fail.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A member that does go on to other data, before a new roster or seal comes, holds its partners for those minutes.
 
-**Left.** If the roster comes only once the others have left, the member waits without end, and names `--linger`.
+**A limit,** for [these reasons](leaving-limits.md). If the roster comes only once the others have left, the member waits without end, and names `--linger`.
 
 **Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before. Its twin with a delay of twelve minutes is expected to fail.

@@ -6,22 +6,20 @@
 
 **Cause.** The address that members saw refused calls, and a refusal meant that the follower had left.
 
-**Fix.** A node calls a new follower back at its introduction. After two refusals it marks the address in its list, and `mete status` then counts that follower as silent.
+**First fix.** A node called a new follower back at its introduction. After two refusals it marked the address in its list, and `mete status` counted that follower as silent.
+Such a follower then failed every wait for an hour after it had exited (left-nat-follower-fails-wait), so it was made to say goodbye.
 
-A model tester found that such a follower then failed every wait for an hour after it had exited (left-nat-follower-fails-wait). It is now told that it cannot be called, and says when it exits.
+That goodbye was a second call, and it was lost in four ways: the follower was killed (killed-nat-follower-fails-wait), the network or a member was down just then
+(missed-goodbye-fails-wait), the call named a job that the agents had left (goodbye-misses-other-dataset), or a member had been rekeyed.
 
-**Cost.** Four more handshakes for each follower. One that cannot be called is never seen to be done, so a wait needs `--tolerate` while it runs, and for an hour if it is killed. It takes up to a second longer to exit.
+**Second fix.** The follower keeps its introduction open, as a tether (`mesh/tether.go`). The kernel closes that however the process ends, sends the close again after a partition,
+and keeps it open through a pause. That replaces the goodbye and the count of refusals. A member whose tether broke otherwise says that it does not know, and others that saw the close outweigh it if they are more than may lie.
+A mark that lapsed a few minutes after the last introduction was weighed. It would have passed a follower that is paused for longer.
 
-**Still open** for one that is killed (killed-nat-follower-fails-wait), which this fix brought. Members cannot tell it from one that is paused.
-A model tester found the same after an orderly exit, if a member is restarting just then (missed-goodbye-fails-wait). dea0d410 has neither.
-A mark that lapsed minutes after the last introduction would shorten both, but pass a follower that is paused for longer. That was not built.
-`TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` loses the goodbye in a partition, stands for both, and is expected to fail.
+**Cost.** One idle connection for each such follower at each of four nodes, up to 2,048 in a process. A running one is never seen to be done, so a wait needs `--tolerate` meanwhile.
+Passing the question back over the tether would end that, and was not built.
 
-A model tester found that the goodbye can also be missed. It is sent only once, so a member that is down or paused keeps the mark (missed-goodbye-fails-wait, which that test marks too).
-And a `get` names only its job. Once agents with several datasets have left that job, the goodbye reaches their first dataset (goodbye-misses-other-dataset).
-`TestWaitForgetsAFollowerBehindNATThatLeavesAnOldJobOfTheSecondDataset` is expected to fail. A rekey just before the exit did the same on real processes, but not in the one fleet test that we tried.
-No mend was tried. The mark could lapse a few minutes after the last introduction.
+**Limit.** If no more members than may lie held a tether at the moment of the exit, and another had lost its own, nothing tells the follower from one that is paused. It then counts for an hour (missed-goodbye-fails-wait).
+A middlebox that resets a tether makes a running follower look gone until its next call, a round trip later, as a restart does for a node that can be called.
 
-**Limits.** The mark comes about a second after the follower starts. A firewall that refuses only the operator's machine looks as before; that was not tried.
-
-**Test.** `TestWaitPassesNoFollowerWhosePortHasAlwaysRefused` and `TestWaitForgetsAFollowerBehindNATOnceThatHasExited` in internal/fleettest, which failed before.
+**Tests.** Those named `TestWait…BehindNAT…` in internal/fleettest, and `TestWaitPassesNoFollowerWhosePortHasAlwaysRefused`.

@@ -561,12 +561,13 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [late-seal-holds-large-fleet](bug-late-seal-holds-large-fleet.md): After a late seal, peers waited ten minutes for old partners that had left
 - [late-seal-leaves-copy-bare](bug-late-seal-leaves-copy-bare.md): `get` exited with 0 though a late seal showed its copy to be incomplete
 - [late-seal-splits-seats](bug-late-seal-splits-seats.md): A late seal split a fleet with no roster
-- [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (open, at least in part)
+- [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (a limit remains)
+- [join-node-lacks-dataset](bug-join-node-lacks-dataset.md): Nodes never met for a dataset that their `--join` nodes did not sync
 - [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
 - [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
 - [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md): Leaving out a seal had an unchanged bucket read again
 - [lender-exits-0-on-damage](bug-lender-exits-0-on-damage.md): A `get` that had moved to a later job found its output damaged, and exited with 0 (open, at least in part)
-- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds (open, at least in part)
+- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
@@ -605,7 +606,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
 - [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync bought pages of the seal's table again
-- [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (open, at least in part)
+- [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (a limit remains)
 - [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
 - [new-times-fill-tight-disk](bug-new-times-fill-tight-disk.md): A rerun after a late seal found the disk full, though no byte had changed
@@ -662,8 +663,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
 - [relaunch-fails-sound-hosts](bug-relaunch-fails-sound-hosts.md): A relaunch that `stage` had ordered counted against the host
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
-- [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (open, at least in part)
-- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
+- [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (a limit remains)
+- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it
 - [release-reopens-closed-backup](bug-release-reopens-closed-backup.md): The release after a rollback to a backup was more open than that backup
 - [release-reopens-pointed-folder](bug-release-reopens-pointed-folder.md): The release after a rollback to another folder was more open than that folder
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
@@ -693,7 +694,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
-- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish (open, at least in part)
+- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish (a limit remains)
 - [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
 - [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
@@ -738,7 +739,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
 - [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
 - [slow-lister-fails-in-upload](bug-slow-lister-fails-in-upload.md): A host that listed the vault late, during an upload, failed for good
-- [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (open, at least in part)
+- [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (a limit remains)
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
 - [sound-releases-are-refused](bug-sound-releases-are-refused.md): Seven sound releases are refused (open)
@@ -751,7 +752,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stage-drops-aws-role](bug-stage-drops-aws-role.md): `stage --credentials FILE` dropped the profile's role
 - [stage-ignores-mended-file](bug-stage-ignores-mended-file.md): `stage` did not notice a file that was mended under the same checksums
 - [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
-- [stage-runs-out-of-tries](bug-stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload (open) (open, at least in part)
+- [stage-runs-out-of-tries](bug-stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload
 - [stage-unsets-connection-string](bug-stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
 - [stale-peer-fails-crash-fleet](bug-stale-peer-fails-crash-fleet.md): Under the crash rule, one member behind a stale cache fails the whole fleet (open) (open, at least in part)
 - [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
@@ -795,7 +796,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [upgrade-keeps-damaged-object](bug-upgrade-keeps-damaged-object.md): A small object that was published damaged, with no sum, stayed so once its sum was known
 - [upgrade-rebuys-rclone-uploads](bug-upgrade-rebuys-rclone-uploads.md): An upgrade read rclone's uploads again
 - [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
-- [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE (open, at least in part)
+- [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE
 - [upgrade-undoes-rollback](bug-upgrade-undoes-rollback.md): The upgrade from dea0d410 undid a rollback
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
 - [vanished-data-is-staged-empty](bug-vanished-data-is-staged-empty.md): `stage` succeeded with empty copies when the files vanished in mid-run
@@ -809,9 +810,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
 - [verify-refuses-during-sync](bug-verify-refuses-during-sync.md): `verify` failed a sound copy if a `get` published meanwhile
 - [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
-- [wait-asks-lagging-mirror](bug-wait-asks-lagging-mirror.md): `status --wait` believed one agent on a lagging mirror (open, at least in part)
+- [wait-asks-lagging-mirror](bug-wait-asks-lagging-mirror.md): `status --wait` believed one agent on a lagging mirror
 - [wait-passes-failed-follower](bug-wait-passes-failed-follower.md): `status --wait` passed over a follower whose dataset could not start
-- [wait-passes-follower-behind-nat](bug-wait-passes-follower-behind-nat.md): `status --wait` took a follower behind NAT to have left (open, at least in part)
+- [wait-passes-follower-behind-nat](bug-wait-passes-follower-behind-nat.md): `status --wait` took a follower behind NAT to have left (a limit remains)
 - [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute

@@ -87,11 +87,19 @@ func (s *syncFlags) order(ctx context.Context, caller nudge.Caller) (name string
 		return name, nil
 	}
 	const tries = 16
-	addresses, _ := mesh.Network{Join: s.join, Proxy: s.proxy, Transport: caller.Transport}.JoinAddresses(ctx) // the call reports a bad name
+	network := mesh.Network{Join: s.join, Proxy: s.proxy, Transport: caller.Transport}
+	dialer, err := network.Dialer()
+	if err != nil {
+		return "", err
+	}
+	addresses, _ := network.JoinAddresses(ctx) // the call reports a bad name
 	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
-	for _, name = range addresses[:min(len(addresses), tries)] {
-		if err = caller.CallAt(ctx, name, nudge.TagsOf(nil), nudge.Ordered|nudge.Operator); err == nil {
-			return name, nil
+	addresses = addresses[:min(len(addresses), tries)]
+	for n := 0; n < min(len(addresses), 2*tries); n++ {
+		if err = caller.CallAt(ctx, addresses[n], nudge.TagsOf(nil), nudge.Ordered|nudge.Operator); err == nil {
+			return addresses[n], nil
+		} else if mesh.LacksDataset(err) {
+			addresses = append(addresses, mesh.Referrals(ctx, dialer, caller.Identity, addresses[n], caller.Dataset)...)
 		}
 	}
 	return "", fmt.Errorf("no agent answers at --join for this --dataset: %w", err)

@@ -87,7 +87,7 @@ func TestAPeerThatWasOnceGivenWrongPartSizesJoinsItsFleet(t *testing.T) {
 	})
 }
 
-// The last member moves for the new one's sake, to a job that too few are left to sign.
+// The last member must not move for the new one's sake, to a job that too few are left to sign.
 func TestAFollowerFinishesThoughAMemberIsAddedOnceMostHaveLeft(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(churnChunks, "a"))
@@ -97,11 +97,7 @@ func TestAFollowerFinishesThoughAMemberIsAddedOnceMostHaveLeft(t *testing.T) {
 		f.Peers[1:].AwaitExit(0)
 		follower.Get(append(slowly, "--faults", "byzantine")...).Await(`"saved"`)
 		addMember(f).Get("--faults", "byzantine")
-		var broken error
-		if !Until(func() bool { return follower.Count(DoneEvent) > 0 }) {
-			broken = errors.New("it waits beside a member that has the data")
-		}
-		knownbug.Expect(f, "new-roster-strands-last-followers", broken)
+		follower.AwaitDone()
 	})
 }
 

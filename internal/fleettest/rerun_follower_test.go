@@ -1,15 +1,12 @@
 package fleettest
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 // followerCatchesRelease changes the data in mid-sync, and runs each get again when it fails.
@@ -92,10 +89,8 @@ func TestMembersStayForAFollowerOfAnotherMirrorThatHasYetToNoticeARelease(t *tes
 		mirror := &http.Server{Handler: http.HandlerFunc(f.Vault.serve)}
 		go mirror.Serve(listener)
 		f.Cleanup(func() { mirror.Close() })
-		var broken error
 		if !followerCatchesRelease(f, "mirror", "a") {
-			broken = errors.New("the members have left without it")
+			f.Error("the members have left without it")
 		}
-		knownbug.Expect(f, "release-leaves-running-follower", broken)
 	})
 }

@@ -1,14 +1,11 @@
 package fleettest
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 // These tests are about whom a node stays for, beyond the partners of its present job.
@@ -205,22 +202,16 @@ func TestTheLastMemberReadsAShortTableForAFollowerUnderASelection(t *testing.T) 
 	})
 }
 
-// This table is so long that the ceiling does not allow for all of it.
+// This table is so long that the gate would never allow all of it.
 func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
 	Run(t, 8, func(f *Fleet) {
 		for n := range 32 { // a gap in each of so many pages that the member is not the first reader of all
 			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(2, fmt.Sprint(n)))
 			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
 		}
-		var broken error
 		if follower, done := lastMemberServes(f, 300, "--exclude", "b"); !done {
-			broken = errors.New("the follower waits beside a member that has the data")
-			f.Peers[0].Await(`(?s)seal has changed.*"waiting".*--overdraft`)
-			f.Peers[0].Stop()
-			f.Peers[0].Get(append(stay, "--exclude", "b", "--overdraft", "all")...)
-			follower.Await(DoneEvent)
+			follower.fatalf("waits beside a member that has the data")
 		}
-		knownbug.Expect(f, "late-seal-strands-last-nodes", broken)
 	})
 }
 
@@ -236,5 +227,20 @@ func TestAFollowerThatKeepsDyingHoldsNobodyForLong(t *testing.T) {
 			time.Sleep(8 * time.Second)
 		}
 		goneWithin(f, 0, f.Peers)
+	})
+}
+
+func TestTheLastHolderOfASeatReadsALateSealsTableForANewcomer(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		for n := range 32 {
+			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(12, fmt.Sprint(n)))
+			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
+		}
+		nodes, flags := f.Joiners(9), []string{"--members", "8", "--exclude", "b"}
+		nodes[0].Get(slices.Concat(flags, stay)...).Await(`"waiting"`)
+		nodes[1:8].Get(flags...)
+		nodes[1:8].AwaitExit(0)
+		publishSeal(f, 300)
+		nodes[8].Get(flags...).Await(DoneEvent)
 	})
 }

@@ -110,13 +110,7 @@ func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
 		f.Net.Partition(f.nodes.Names(), f.Peers.Names())
 		f.last().Stop()
 		f.Net.Heal()
-		wait := f.wait("30s")
-		var broken error
-		if <-wait.exited; wait.status != 0 {
-			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
-		}
-		knownbug.Expect(f, "missed-goodbye-fails-wait", broken)
-		knownbug.Expect(f, "killed-nat-follower-fails-wait", broken) // which looks the same to the member
+		f.succeeds(f.wait("30s"), f.Peers)
 	})
 }
 
@@ -130,11 +124,63 @@ func TestWaitForgetsAFollowerBehindNATThatLeavesAnOldJobOfTheSecondDataset(t *te
 		f.Vault.Put("y/a", Chunks(4, "tuesday"))
 		agent.AwaitCount(switchedEvent, 3)
 		follower.Stop()
-		wait := f.start("operator", []string{"status", "--wait", "30s", "--config", config})
+		f.start("operator", []string{"status", "--wait", "30s", "--config", config}).AwaitExit(0)
+	})
+}
+
+func TestWaitTellsWhetherAFollowerBehindNATHasLeftAfterOneFault(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fault  func(f *waitFleet)
+		status int
+	}{
+		"it is paused":              {func(f *waitFleet) { f.Net.Pause(f.last().Name); time.Sleep(3 * time.Hour) }, 3},
+		"its connections are reset": {func(f *waitFleet) { f.Net.Reset(f.last().Name); time.Sleep(time.Second) }, 3},
+		"the members restart": {func(f *waitFleet) {
+			f.Net.Pause(f.last().Name)
+			for _, p := range f.Peers {
+				p.Stop()
+			}
+			f.Peers.Agent("--settle", "1s")
+		}, 3},
+		"it exits while a member is down": {func(f *waitFleet) {
+			f.Peers[0].Stop()
+			f.last().Stop()
+			f.Peers[0].Agent("--settle", "1s")
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 2, func(all *Fleet) {
+				f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
+				f.Vault.Put("a", Chunks(10, "monday"))
+				f.Net.Refuse(f.last().Name)
+				f.Peers.Agent("--settle", "1s")
+				f.nodes.Agent("--settle", "1s")
+				f.nodes.AwaitCurrent()
+				c.fault(f)
+				f.wait("30s").AwaitExit(c.status)
+			})
+		})
+	}
+}
+
+// The follower is either paused or gone, and no member that could have seen which was running.
+func TestWaitForgetsAFollowerBehindNATThatExitsWhileAllItsMembersAreDown(t *testing.T) {
+	Run(t, 1, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Net.Refuse(f.last().Name)
+		f.Peers.Agent("--settle", "1s")
+		f.nodes.Agent("--settle", "1s")
+		f.nodes.AwaitCurrent()
+		f.Peers[0].Stop()
+		f.last().Stop()
+		f.Peers.Agent("--settle", "1s")
+		wait := f.wait("30s")
 		var broken error
 		if <-wait.exited; wait.status != 0 {
 			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
 		}
-		knownbug.Expect(f, "goodbye-misses-other-dataset", broken)
+		knownbug.Expect(f, "missed-goodbye-fails-wait", broken)
 	})
 }

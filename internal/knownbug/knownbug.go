@@ -15,6 +15,8 @@ type kind struct {
 var (
 	// An openIssue is a bug that has yet to be fixed.
 	openIssue = kind{"open issue", "docs/known-issues.md", "Open issues"}
+	// A limit follows from the promises, and its entry gives the reason.
+	limit = kind{"limit", "docs/known-issues.md", "Limits"}
 	// A safeStop loses nothing, and its message says how to continue.
 	safeStop = kind{"safe stop", "docs/errors.md", "Messages"}
 )
@@ -41,6 +43,16 @@ var notBugs = map[string]kind{
 	"paused-upload-is-copied":           assumption("A2"),
 	"liars-move-in-mid-night":           assumption("A3"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
+
+	"wiped-after-done-strands":          limit,
+	"old-farewells-strand-peer":         limit,
+	"release-forgets-holder":            limit,
+	"rollback-leaver-holds-fleet":       limit,
+	"full-disk-loses-farewells":         limit,
+	"slow-roster-holds-member":          limit,
+	"new-roster-strands-last-followers": limit,
+	"rekey-strands-hashless-follower":   limit,
+	"missed-goodbye-fails-wait":         limit,
 
 	"moved-link-dangles-current":  safeStop,
 	"mapped-file-is-taken-away":   safeStop,

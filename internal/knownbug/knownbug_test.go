@@ -61,7 +61,7 @@ func TestEachOpenIssueNamesATest(t *testing.T) {
 // listedSlugs finds the slugs that the manual links to the journal, and the kinds under which it lists each.
 func listedSlugs(t *testing.T) map[string][]kind {
 	listed := map[string][]kind{}
-	for _, k := range []kind{openIssue, safeStop, assumption("A1"), assumption("A2"), assumption("A3"), assumption("A4"), assumption("A5")} {
+	for _, k := range []kind{openIssue, limit, safeStop, assumption("A1"), assumption("A2"), assumption("A3"), assumption("A4"), assumption("A5")} {
 		for _, m := range slugLink.FindAllStringSubmatch(section(t, k), -1) {
 			if !slices.Contains(listed[m[1]], k) {
 				listed[m[1]] = append(listed[m[1]], k)

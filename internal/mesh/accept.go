@@ -70,8 +70,14 @@ func (p *process) accept(caller *caller) {
 	}
 	purpose := secure.ConnectionState().NegotiatedProtocol
 	if serve := c.services[purpose]; serve != nil {
-		defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
-		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember, Namesake: id.IsNamesake(*from), Route: c.route}, secure)
+		limit := time.AfterFunc(handshakeTimeout, c.cancel)
+		defer limit.Stop()
+		detach := func() net.Conn {
+			limit.Stop()
+			p.admission.leave(caller)
+			return c.Conn
+		}
+		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember, Namesake: id.IsNamesake(*from), Route: c.route, detach: detach}, secure)
 		secure.Close()
 	} else if !from.Viewer && c.host.addWorker(c.job) {
 		defer c.job.workers.Done()
@@ -81,7 +87,7 @@ func (p *process) accept(caller *caller) {
 
 // answer returns the TLS settings for one caller. It applies admission control before any costly cryptography.
 func (p *process) answer(c *call, hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if c.host, c.routes, c.route = p.route(hello.ServerName); c.host == nil {
+	if c.host, c.routes, c.route = p.route(hello); c.host == nil {
 		return &tls.Config{SessionTicketsDisabled: true}, nil // with no certificate, which ends the handshake as LacksDataset expects
 	}
 	c.untie = context.AfterFunc(c.host.life, c.cancel)

@@ -62,11 +62,16 @@ func (p *token) outranks(other *token) bool {
 	return p.stamp > other.stamp
 }
 
-func newAdmission() *admission {
-	silent := maxSilent
+// shareOfDescriptors lowers a number of connections to a quarter of what the process may open, so that one kind of caller cannot take all.
+func shareOfDescriptors(wanted int) int {
 	if limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil {
-		silent = int(min(maxSilent, limit.Cur/4)) // strangers must not take the descriptors
+		return int(min(uint64(wanted), limit.Cur/4))
 	}
+	return wanted
+}
+
+func newAdmission() *admission {
+	silent := shareOfDescriptors(maxSilent)
 	return &admission{silent: newPool(silent), unknown: newPool(maxHandshakes), followers: newPool(min(maxFollowers, silent)), slots: map[string]*caller{}}
 }
 

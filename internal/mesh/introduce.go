@@ -13,10 +13,10 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
@@ -25,18 +25,17 @@ import (
 )
 
 const (
-	// Under introduceProtocol the caller sends a line with its address. The callee accepts with one byte.
+	// Under introduceProtocol the caller sends a line with its address. The callee answers with one byte.
 	introduceProtocol = "mete-introduce"
 	accepted          = 1
-	acceptedUnreached = 2   // that address has refused the callee, which so cannot see the caller leave
-	goodbyeMark       = "-" // comes before the address, when such a caller does
+	tethered          = 2 // accepted, but that address refuses calls, so the connection is to stay open; see tether.go
+	referred          = 3 // the callee lacks this dataset, and a list of nodes that have it follows; see rendezvous.go
 
 	introductions = 4  // so many nodes are to know a follower
 	mostTried     = 16 // nodes in a round
 
 	introduceTimeout = 10 * time.Second
 	callBackTimeout  = 2 * time.Second // the follower holds an admission slot meanwhile
-	goodbyeTimeout   = time.Second
 	reintroduceEvery = 2 * time.Minute
 )
 
@@ -51,38 +50,28 @@ func (h *Host) meet(stated, seenAt string) (address string, ok bool) {
 	return address, ok
 }
 
-// answerIntroduction is the Service for introduceProtocol.
-func (h *Host) answerIntroduction(ctx context.Context, from Remote, conn net.Conn) {
-	if from.Viewer || from.Index != fleet.NoMember || from.Route == Ambiguous {
-		return
+// readIntroduction returns the address that a follower states.
+func readIntroduction(from Remote, conn net.Conn) (stated string, ok bool) {
+	if from.Viewer || from.Index != fleet.NoMember {
+		return "", false
 	}
-	var stated string
-	if _, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated); err != nil {
-		return
-	}
-	if stated, leaves := strings.CutPrefix(stated, goodbyeMark); leaves {
-		h.followers.sawLeave(stated, conn.RemoteAddr().String())
-	} else if address, ok := h.meet(stated, conn.RemoteAddr().String()); ok {
-		answer := byte(accepted)
-		if h.followers.probe(address, func() bool { return h.isRefusedAt(ctx, address) }) {
-			answer = acceptedUnreached
-		}
-		conn.Write([]byte{answer}) // a caller that has gone needs no answer
-	}
+	_, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated)
+	return stated, err == nil
 }
 
-// sayGoodbye tells the nodes that cannot call this follower that it leaves. To one that misses this, it is silent.
-func (h *Host) sayGoodbye() {
-	ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for to, said := range h.unreachedBy.Range {
-		self := said.(introduction)
-		self.address = goodbyeMark + self.address
-		h.unreachedBy.Delete(to)
-		calls.Go(func() { _ = h.introduceTo(ctx, self, to.(Target)) }) // the callee only hangs up
+// answerIntroduction is the Service for introduceProtocol.
+func (h *Host) answerIntroduction(ctx context.Context, from Remote, conn net.Conn) {
+	stated, ok := readIntroduction(from, conn)
+	if !ok || from.Route == Ambiguous {
+		return
 	}
-	calls.Wait()
+	switch address, ok := h.meet(stated, conn.RemoteAddr().String()); {
+	case !ok:
+	case h.followers.refuses(address, func() bool { return h.isRefusedAt(ctx, address) }):
+		h.holdTether(address, from, conn)
+	default:
+		conn.Write([]byte{accepted}) // a caller that has gone needs no answer
+	}
 }
 
 // isRefusedAt calls a follower back, which shows what a later refusal there will mean to 'mete status'.
@@ -100,7 +89,8 @@ func (h *Host) isRefusedAt(ctx context.Context, address string) bool {
 // Introduce keeps this follower known until ctx ends. advertise is as in StatedAddress.
 // The first rounds come sooner, since the other nodes may be starting too.
 func (h *Host) Introduce(ctx context.Context, advertise string) {
-	seed := maphash.MakeSeed() // each round picks the same nodes, or in time all would know all
+	seed := maphash.MakeSeed()                                             // each round picks the same nodes, or in time all would know all
+	breaks := rate.NewLimiter(rate.Every(reintroduceEvery), introductions) // or a liar could keep this node calling
 	for round := 0; ctx.Err() == nil; {
 		wait := time.Second / 10
 		if self, ok := h.introduction(advertise); ok {
@@ -110,7 +100,18 @@ func (h *Host) Introduce(ctx context.Context, advertise string) {
 			wait = backoff.Doubled(time.Second, reintroduceEvery, round)
 			round++
 		}
-		_ = backoff.Sleep(ctx, backoff.Jitter(wait))
+		for due := time.After(backoff.Jitter(wait)); due != nil; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-due:
+				due = nil
+			case <-h.ownTethers.broken:
+				if breaks.Allow() {
+					due, round = nil, 0
+				}
+			}
+		}
 	}
 }
 
@@ -147,42 +148,81 @@ func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maph
 	slices.SortFunc(all, func(x, y Target) int { // members first, since status trusts their word
 		return cmp.Or(min(y.Peer, 0)-min(x.Peer, 0), cmp.Compare(maphash.Comparable(seed, x), maphash.Comparable(seed, y)))
 	})
-	var heard atomic.Int64
-	for rest := all[:min(len(all), mostTried)]; len(rest) > 0 && heard.Load() < introductions; {
-		count := min(introductions-int(heard.Load()), len(rest))
+	heard, seen, mayRefer := 0, map[Target]bool{}, mostTried
+	rest := all[:min(len(all), mostTried)]
+	for _, to := range rest {
+		seen[to] = true
+	}
+	for len(rest) > 0 && heard < introductions {
+		answers := make([]introduced, min(introductions-heard, len(rest)))
 		var calls sync.WaitGroup
-		for _, to := range rest[:count] {
-			calls.Go(func() {
-				if h.introduceTo(ctx, self, to) == nil {
-					heard.Add(1)
-				}
-			})
+		for n := range answers {
+			calls.Go(func() { answers[n] = h.introduceTo(ctx, self, rest[n]) })
 		}
 		calls.Wait()
-		rest = rest[count:]
+		rest = rest[len(answers):]
+		for _, answer := range answers {
+			if answer.accepted {
+				heard++
+			}
+			for _, address := range answer.referrals {
+				if to := At(address); !seen[to] && mayRefer > 0 {
+					rest, seen[to], mayRefer = append(rest, to), true, mayRefer-1
+				}
+			}
+		}
 	}
-	return int(heard.Load())
+	return heard
 }
 
-func (h *Host) introduceTo(ctx context.Context, self introduction, to Target) error {
+// introduced is what has come of an introduction.
+type introduced struct {
+	accepted  bool
+	referrals []string
+}
+
+// introduceTo returns once the callee has answered. If the call becomes a tether, it goes on until the Host is closed.
+func (h *Host) introduceTo(ctx context.Context, self introduction, to Target) introduced {
 	ctx, cancel := context.WithTimeout(ctx, introduceTimeout)
 	defer cancel()
-	call := NewCall(self.id, to, introduceProtocol)
-	call.job = self.job
-	err := call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error {
+	life, cut := context.WithCancel(h.life)
+	detach, outcome := context.AfterFunc(ctx, cut), make(chan introduced, 2)
+	call := meetingCall(self.id, to, introduceProtocol, h.name, self.job)
+	talk := func(conn *tls.Conn) error {
 		if self.id.Is(*call.Callee) {
 			return ErrSelf
 		}
 		fmt.Fprintln(conn, self.address) // if this fails, so does the read
 		var answer [1]byte
-		_, err := io.ReadFull(conn, answer[:])
-		if answer[0] == acceptedUnreached {
-			h.unreachedBy.Store(to, self)
+		if _, err := io.ReadFull(conn, answer[:]); err != nil {
+			return err
+		} else if answer[0] == referred && self.id.HasSeats() {
+			addresses, err := readReferrals(conn)
+			outcome <- introduced{referrals: addresses}
+			return err
 		}
-		return err
-	})
-	if err == nil && call.Callee.Index == fleet.NoMember {
-		h.meet(to.Address, to.Address)
+		if call.Callee.Index == fleet.NoMember {
+			h.meet(to.Address, to.Address)
+		}
+		stays := answer[0] == tethered && detach()
+		if stays {
+			h.ownTethers.replace(to, cut)
+		}
+		if outcome <- (introduced{accepted: true}); stays {
+			h.ownTethers.keep(life, conn)
+		}
+		return nil
 	}
-	return err
+	h.mu.Lock()
+	if h.closed {
+		outcome <- introduced{}
+	} else {
+		h.calls.Go(func() {
+			defer cut()
+			_ = call.Request(life, h.dialer, h.name, talk) // the next round tries again
+			outcome <- introduced{}
+		})
+	}
+	h.mu.Unlock()
+	return <-outcome
 }

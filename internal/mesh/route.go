@@ -5,6 +5,7 @@ package mesh
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -60,11 +61,13 @@ func (p *process) routeTo(h *Host, job, name string) Route {
 // route chooses the Host for a call, and counts the call among its own. It returns nil if there is none.
 // A node with one dataset, which has no name, finds it by its job at a node with several. No call goes to a dataset of
 // another name: a job's ID covers no host, so two datasets may have one job and different bytes.
-func (p *process) route(serverName string) (*Host, routes, Route) {
+// A call that only seeks other nodes is answered for any dataset; see rendezvous.go.
+func (p *process) route(hello *tls.ClientHelloInfo) (*Host, routes, Route) {
 	job, name := anyLabel, anyLabel
-	if labels := strings.Split(serverName, "."); len(labels) == 3 && labels[2] == "mete" {
+	if labels := strings.Split(hello.ServerName, "."); len(labels) == 3 && labels[2] == "mete" {
 		job, name = labels[0], labels[1]
 	}
+	seeks := len(hello.SupportedProtos) > 0 && slices.Contains([]string{introduceProtocol, DirectoryProtocol}, hello.SupportedProtos[0])
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, fits := range []func(*Host) bool{
@@ -76,11 +79,21 @@ func (p *process) route(serverName string) (*Host, routes, Route) {
 		},
 		func(h *Host) bool { return datasetLabel(h.name) == name },
 		func(h *Host) bool { return h.name == "" || name == anyLabel },
+		func(h *Host) bool {
+			return seeks && h.routes.identity().HasSeats() && jobLabel(h.routes.identity().RosterID()) == job
+		},
 	} {
-		if i := slices.IndexFunc(p.hosts, func(h *Host) bool { return h.answers() && fits(h) }); i >= 0 {
-			p.hosts[i].calls.Add(1)
-			return p.hosts[i], p.hosts[i].routes, p.routeTo(p.hosts[i], job, name)
+		i := slices.IndexFunc(p.hosts, func(h *Host) bool { return h.answers() && fits(h) })
+		if i < 0 {
+			continue
 		}
+		h := p.hosts[i]
+		h.calls.Add(1)
+		id, route := h.routes.identity(), p.routeTo(h, job, name)
+		if seeks && id.HasSeats() && (route == Ambiguous || route == Unnamed && h.name != "") {
+			return h, routes{services: h.others.services(name), standby: id}, route
+		}
+		return h, h.routes, route
 	}
 	return nil, routes{}, Ambiguous
 }

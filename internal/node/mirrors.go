@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/fleet"
 	"mete/internal/mesh"
 )
 
@@ -54,19 +55,21 @@ func (n *Node) freeToMove() bool {
 
 // MayReadAnew is the last condition for that move. Unless a member needs it, enough nodes to finish a job must answer a call.
 func (n *Node) MayReadAnew(ctx context.Context) bool {
+	return n.memberApart.Load() || n.enoughAnswer(ctx, n.cfg.Roster, n.job.Peers-n.job.Faulty-1)
+}
+
+// enoughAnswer reports whether so many other readers under a roster answer a call.
+func (n *Node) enoughAnswer(ctx context.Context, roster *fleet.Roster, enough int) bool {
 	const atOnce = 16
-	if n.memberApart.Load() {
-		return true
-	}
-	id, err := n.cfg.Identity()
+	id, err := n.cfg.Access.Identity(roster, n.cfg.Key)
 	if err != nil {
 		return false
 	}
 	var lacking atomic.Int64
-	lacking.Store(int64(n.job.Peers - n.job.Faulty - 1))
+	lacking.Store(int64(enough))
 	var calls errgroup.Group
 	calls.SetLimit(atOnce)
-	for _, to := range n.otherReaders(id.Self) {
+	for _, to := range n.otherReaders(id) {
 		calls.Go(func() error {
 			if lacking.Load() > 0 && n.mesh.Answers(ctx, id, to) {
 				lacking.Add(-1)
@@ -78,15 +81,15 @@ func (n *Node) MayReadAnew(ctx context.Context) bool {
 }
 
 // otherReaders returns the other members or, with no roster, some nodes that could take seats.
-func (n *Node) otherReaders(self int) (others []mesh.Target) {
+func (n *Node) otherReaders(id *fleet.Identity) (others []mesh.Target) {
 	if n.job.Seats {
 		for _, address := range n.mesh.Host().Known(4 * n.job.Peers) {
 			others = append(others, mesh.At(address))
 		}
 		return others
 	}
-	for peer := range n.cfg.Roster.Peers {
-		if peer != self {
+	for peer := range id.Members() {
+		if peer != id.Self {
 			others = append(others, mesh.Member(peer))
 		}
 	}

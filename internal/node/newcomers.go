@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"mete/internal/fleet"
+	"mete/internal/job"
 	"mete/internal/mesh"
 )
 
@@ -17,4 +18,11 @@ func (n *Node) ReachesNewcomer(ctx context.Context, next *fleet.Roster) bool {
 		}
 	}
 	return false
+}
+
+// MoveStrandsFollowers reports whether followers are fetching from this finished node, and could finish no job of the next roster.
+// With no hash they need the members' signatures, so enough members to finish a job must be running to sign anew.
+func (n *Node) MoveStrandsFollowers(ctx context.Context, next *fleet.Roster) bool {
+	owed := n.Debts()
+	return n.job.Rule == job.Quorum && owed.Complete && owed.Followers && !n.enoughAnswer(ctx, next, n.job.Peers-n.job.Faulty-1)
 }

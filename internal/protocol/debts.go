@@ -15,6 +15,9 @@ func (p *Peer) Debts() Debts {
 
 // Owe takes over the debts of the last job. It comes before the first Step.
 func (p *Peer) Owe(d Debts) {
+	if d.Complete {
+		p.budget.HadFinished()
+	}
 	if l, ok := p.leaver.(*leave.Leaver); ok {
 		l.Owe(d)
 	}

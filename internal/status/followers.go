@@ -46,11 +46,28 @@ type follower struct {
 	source source        // the best that has named it
 	named  time.Time
 
-	unreachedBy []mesh.Target // the members that last said that its port refuses while it runs
+	presence map[mesh.Target]mesh.Presence // what each member that could not call it has last said
 }
 
-// hasLeft reports whether it is gone from an address at which it could be called.
-func (f *follower) hasLeft() bool { return f.gone && (len(f.unreachedBy) == 0 || f.report != nil) }
+// hasLeft reports whether its port refuses because it has gone. Where that has always refused, its tethers must tell:
+// none is open, and any that has broken is outweighed by more members than may lie, who have seen theirs closed.
+func (f *follower) hasLeft(liars int) bool {
+	said := map[mesh.Presence]int{}
+	for _, p := range f.presence {
+		said[p]++
+	}
+	return f.gone && (f.report != nil || said[mesh.Tethered] == 0 && (said[mesh.Unknown] == 0 || said[mesh.Departed] > liars))
+}
+
+// mostLiars is the largest number of liars that any member allows for. The lock is held.
+func (w *Watcher) mostLiars() (liars int) {
+	for _, p := range w.peers {
+		if p.report != nil {
+			liars = max(liars, p.report.Job.Liars)
+		}
+	}
+	return liars
+}
 
 // hearOf notes some entries of a list of followers. The lock is held.
 func (w *Watcher) hearOf(entries []string, by source, namer mesh.Target) {
@@ -59,15 +76,17 @@ func (w *Watcher) hearOf(entries []string, by source, namer mesh.Target) {
 		room = maxHearsay
 	}
 	for _, entry := range entries {
-		address, uncallable := mesh.ParseFollower(entry)
+		address, presence := mesh.ParseFollower(entry)
 		if w.followers[address] == nil && len(w.followers) < room {
 			w.followers[address] = &follower{peerRecord: peerRecord{address: address}}
 		}
 		if f := w.followers[address]; f != nil && by >= f.source {
 			f.named, f.source = time.Now(), by
-			f.unreachedBy = slices.DeleteFunc(f.unreachedBy, func(t mesh.Target) bool { return t == namer })
-			if uncallable && by == byMember {
-				f.unreachedBy = append(f.unreachedBy, namer)
+			if delete(f.presence, namer); presence != mesh.Callable && by == byMember {
+				if f.presence == nil {
+					f.presence = map[mesh.Target]mesh.Presence{}
+				}
+				f.presence[namer] = presence
 			}
 		} else if f == nil && by == byMember {
 			w.dropped = time.Now()
@@ -77,7 +96,9 @@ func (w *Watcher) hearOf(entries []string, by source, namer mesh.Target) {
 
 // metBy returns the followers that a node has met: all of them, if the question is for all and they are due.
 func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
-	if p.unlisted = 0; p.err != nil {
+	if p.unlisted = 0; q.whole && q.as.HasSeats() && mesh.LacksDataset(p.err) { // a node of --join knows who has it
+		return mesh.Referrals(w.ctx, w.dialer, q.as, q.to.Address, w.options.Dataset)
+	} else if p.err != nil {
 		return nil
 	}
 	if all := p.report.MetInAll; q.whole && all > len(p.report.Met) {
@@ -99,6 +120,7 @@ func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
 func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	liars := w.mostLiars()
 	for address, f := range w.followers {
 		q, gap := question{w.identity, mesh.At(address), w.open, f.joined, byFollower}, w.every()
 		if len(w.roster.Peers) == 0 {
@@ -111,7 +133,7 @@ func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 			gap = max(gap, rareEvery)
 		}
 		switch {
-		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.hasLeft() || !w.waiting):
+		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.hasLeft(liars) || !w.waiting):
 			delete(w.followers, address)
 		case !onlyNew || f.asked.IsZero():
 			answers = w.askIfDue(answers, q, &f.peerRecord, &f.asking, gap)
@@ -123,10 +145,10 @@ func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 // followerRecords returns one record for each follower that is known to be in the fleet, in the order of their names:
 // it has answered, or a member has heard from it. One that has left is shown only if it was a get that was done. The lock is held.
 func (w *Watcher) followerRecords() []peerRecord {
-	byName := map[string]peerRecord{}
+	byName, liars := map[string]peerRecord{}, w.mostLiars()
 	for address, f := range w.followers {
 		switch {
-		case f.hasLeft() && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
+		case f.hasLeft(liars) && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
 		case f.report == nil && f.source == byMember:
 			byName[address] = f.peerRecord
 		case f.report != nil && f.name != "" && f.answered.After(byName[f.name].answered):
