@@ -233,14 +233,14 @@ func TestAFollowerThatKeepsDyingHoldsNobodyForLong(t *testing.T) {
 func TestTheLastHolderOfASeatReadsALateSealsTableForANewcomer(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {
 		for n := range 32 {
-			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(12, fmt.Sprint(n)))
+			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(2, fmt.Sprint(n)))
 			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
 		}
-		nodes, flags := f.Joiners(9), []string{"--members", "8", "--exclude", "b"}
+		nodes, flags := f.Joiners(11), []string{"--members", "10", "--beta", "0", "--exclude", "b"}
 		nodes[0].Get(slices.Concat(flags, stay)...).Await(`"waiting"`)
-		nodes[1:8].Get(flags...)
-		nodes[1:8].AwaitExit(0)
+		nodes[1:10].Get(flags...)
+		nodes[1:10].AwaitExit(0)
 		publishSeal(f, 300)
-		nodes[8].Get(flags...).Await(DoneEvent)
+		nodes[10].Get(flags...).Await(DoneEvent)
 	})
 }
