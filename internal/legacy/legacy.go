@@ -16,7 +16,6 @@ package legacy
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,14 +121,9 @@ func (r *record) readHead(home state.Folder) (old bool, err error) {
 	return true, err
 }
 
-// isOld reports whether an earlier release wrote the head of a job's record.
+// isOld reports whether an earlier release wrote the head of a job's record. Up to release 991d55c that was JSON alone.
 func isOld(head []byte) bool {
-	text, paged := bytes.CutPrefix(head, []byte("mete job 3\n"))
-	if !paged { // up to release 991d55c the record was JSON alone
-		return bytes.HasPrefix(head, []byte("{")) || bytes.HasPrefix(head, []byte("["))
-	}
-	var header struct{ Facts bool }
-	return json.Unmarshal(text, &header) == nil && !header.Facts
+	return slices.ContainsFunc([]string{"mete job 3\n", "{", "["}, func(start string) bool { return bytes.HasPrefix(head, []byte(start)) })
 }
 
 // addFacts adds all that one record shows to a log, at one tick of its clock.
@@ -161,8 +155,8 @@ func readJob(home state.Folder, r record) (*oldJob, error) {
 	if j.finished = r.finished || past.Finished; !j.finished && r.inPlace {
 		j.finished, err = lostItsReceipt(home)
 	}
-	if err == nil && r.inPlace && j.Declaration.Byzantine {
-		j.reader, err = readReader(home)
+	if err == nil && j.Declaration.Byzantine {
+		j.reader, err = readReader(home, r)
 	}
 	if err == nil && j.finished {
 		j.retimed, err = readRetimed(home.Out, j.id)

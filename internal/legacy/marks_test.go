@@ -11,12 +11,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
 // These tests write old records byte by byte, to reach the marks that only a fault leaves.
@@ -209,6 +211,8 @@ func TestEachOldMarkBecomesTheEvidenceThatItShows(t *testing.T) {
 			s.journal(entry("rh", number(0), hash[:readHashSize]), s.settled())
 		}, "read; told forgeable"},
 		{"a read under the direct rule", []change{directRule}, func(s *oldState) { s.journal(s.settled()) }, "read by p0"},
+		{"a direct read that a seal bore out", []change{directRule, func(s *oldState) { s.spec.SealPages = []dataset.Hash{{1}} }},
+			func(s *oldState) { s.journal(borrowed, s.settled()) }, "read by p0; sealed"},
 		{"a direct read of a file with another hash", []change{directRule}, func(s *oldState) { s.journal(borrowed, s.settled()) }, "read by p0 guessed"},
 
 		{"a finished file with a hash", []change{hashed, finished}, func(s *oldState) { s.journal(s.settled()) }, "summed final; voted final"},
@@ -275,6 +279,19 @@ func TestAJobThatWasBeingArchivedIsConverted(t *testing.T) {
 		}
 		if got := s.converted(); got != "voted final" {
 			t.Errorf("with %v moved, it becomes %q", moved, got)
+		}
+	}
+}
+
+// The note of the reader is replaced when another member is given the disk, and the archived jobs' reads are then not that member's.
+func TestAnArchivedReadNamesItsReaderOnlyIfTheNoteIsOlder(t *testing.T) {
+	for noted, want := range map[time.Duration]string{-time.Hour: "read by p0", time.Hour: "read"} {
+		s := newOldState(t)
+		s.journal(awaited, s.read(), s.settled())
+		check(t, store.Archive(nil, s.folder.Out, store.Policy{}))
+		check(t, os.Chtimes(s.folder.Path(state.Reader), time.Time{}, time.Now().Add(noted)))
+		if got := s.converted(); got != want {
+			t.Errorf("with a note of %v later, it becomes %q", noted, got)
 		}
 	}
 }

@@ -35,10 +35,20 @@ func noteConverted(home state.Folder, records []record) error {
 	return disk.UnlessFull(home.WriteMemo(state.Converted, state.Memo{Body: keys}))
 }
 
-// readReader returns the name of the member that last ran at an output, if release a45b5564 noted it. An agent had one note for all its versions.
-func readReader(home state.Folder) (string, error) {
-	name, err := state.Bytes(state.Reader).ReadIfAny(home.Locked().Out)
-	return string(name), err
+// readReader returns the member that made a job's reads, if release a45b5564 has noted it. That release kept one note for all of an output's
+// jobs, or an agent's versions, and replaced it when another member was given the disk. It then dropped the reads of the job at work, and of no other.
+func readReader(home state.Folder, r record) (string, error) {
+	locked, note := home.Locked(), state.Bytes(state.Reader)
+	name, err := note.ReadIfAny(locked.Out)
+	if name == nil || r.inPlace && locked.Out == home.Out {
+		return string(name), err
+	}
+	noted, err := note.Written(locked.Out)
+	journal, _, _ := disk.Stat(home.FS, state.Journal.In(r.dir))
+	if err != nil || journal.Modified <= noted {
+		return "", err
+	}
+	return string(name), nil
 }
 
 // readRetimed returns, by name, the later times of writing under which the fleet read a finished copy's objects again and found the same bytes.

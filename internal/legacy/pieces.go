@@ -94,7 +94,11 @@ func (j *oldJob) addSettled(piece int, root dataset.Hash) {
 	// Release 0790001 did not say what it had read, and it took back its verdicts if votes went against a read.
 	read := marked && (r.root == root || r.rootless && (j.finished || !j.pardoned))
 	var all []facts.Evidence
-	if read && !j.borrowed[piece] {
+	if j.readsAll() {
+		why := j.ownRead(ownRead{})
+		why.Guessed = j.borrowed[piece] && !j.finished && len(j.SealPages) == 0 // it was a read of a file with another hash
+		all = append(all, why)
+	} else if read && !j.borrowed[piece] {
 		all = append(all, j.ownRead(r))
 	}
 	if why, ok := j.verdict(piece, root, read); ok {
@@ -136,12 +140,8 @@ func (j *oldJob) verdict(piece int, root dataset.Hash, read bool) (why facts.Evi
 	case j.Rule == job.Seal: // a piece that this peer read was settled before the table had come
 		listed := j.finished || job.JoinRoots(j.sealedRoots(piece)) == root
 		return facts.Evidence{Kind: facts.Sealed}, listed || !read && !j.bare[piece]
-	case j.Rule == job.Direct && j.borrowed[piece] && len(j.SealPages) > 0:
-		return facts.Evidence{Kind: facts.Sealed}, true
-	case j.Rule == job.Direct && (j.host != "" || j.Declaration.Byzantine && j.Declaration.Beta >= 0.5): // otherwise it took over what peers had sent
-		why = j.ownRead(ownRead{})
-		why.Guessed = j.borrowed[piece] && !j.finished // it was a read of a file with another hash
-		return why, true
+	case j.readsAll():
+		return facts.Evidence{Kind: facts.Sealed}, len(j.SealPages) > 0 // it held each read to its seal at once
 	case j.credulous() && (read || !j.Alone() || !j.Declaration.Byzantine):
 		return facts.Evidence{Kind: facts.Told}, true
 	case j.Rule == job.Direct:
@@ -151,6 +151,11 @@ func (j *oldJob) verdict(piece int, root dataset.Hash, read bool) (why facts.Evi
 	}
 	// Not every release marked the reads that waited for a quorum, and a bad block may have taken a mark.
 	return j.quorum, j.finished || !read && !j.bare[piece] && !j.reads[piece].rootless
+}
+
+// readsAll reports whether each settled piece is this peer's own read. Under the direct rule, release 0790001 also took over what its declaration let it take from peers.
+func (j *oldJob) readsAll() bool {
+	return j.Rule == job.Direct && (j.host != "" || j.Declaration.Byzantine && j.Declaration.Beta >= 0.5)
 }
 
 // credulous reports whether the job settled a piece on any one member's word.
