@@ -9,7 +9,8 @@ with 1, and blames the credentials or the server's ranges.
 
 **Fix, for the 403.** A read of data that is denied is made once more, after a pause. A denial is not billed.
 
-**Still open for the range.** The vault may have billed the whole file for that answer. To go on would either leave `done`'s count of reads below the vault's,
-or charge the peer for the file and so pass its ceiling. We built neither. The sync stops, and nothing saved is lost.
+**Fix, for the range.** The peer hangs up, and asks again. The vault may have billed the whole file, so the peer counts that, once a later answer has shown that ranges work.
+To count it at once would leave a peer waiting at `--max-reads` before a server that has no ranges at all. Two such answers for one read, or four in a job, still stop the sync,
+since each may cost a file.
 
-**Test.** `TestOneOddAnswerEndsNoGet` in internal/fleettest has both cases, and the second is expected to fail.
+**Tests.** `TestOneOddAnswerEndsNoGet` in internal/fleettest has both cases, and "ignored ranges" in the backends' suite checks the count and the bound.

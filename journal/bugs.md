@@ -617,7 +617,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [nginx-denial-drops-files](bug-nginx-denial-drops-files.md): What nginx could not read was deleted from the copy
 - [no-liar-job-rebuys-own-reads](bug-no-liar-job-rebuys-own-reads.md): A job that allowed for no liar recorded no own reads
 - [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
-- [odd-answer-ends-get](bug-odd-answer-ends-get.md): One odd answer from a web server ends a `get` (open, at least in part)
+- [odd-answer-ends-get](bug-odd-answer-ends-get.md): One odd answer from a web server ends a `get`
 - [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
 - [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
 - [old-roster-follower-holds-fleet](bug-old-roster-follower-holds-fleet.md): One follower with an old roster kept finished members for ever

@@ -59,5 +59,6 @@ Two tests went with the burst path: `TestInABurstEachRequestFaresAsWithNetHTTP` 
 many URLs, in tests that count requests. They now send `Content-Location`, and the counts are unchanged.
 
 ## What remains
+- A request that confirms reads is the same each time. [real-clouds](real-clouds.md#connections) says how it keeps its connection.
 - If a refusal is repeated in place of a range, the server has billed one read that mete does not count.
 - A server that gives one client another's answer is no different from one that lies.

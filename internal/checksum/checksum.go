@@ -39,7 +39,7 @@ func New(layout *dataset.Layout) *Files {
 
 // Note is told what a piece now holds, which may spare Feed from reading it.
 func (f *Files) Note(piece int, data []byte) {
-	if kind := crcs[f.layout.Files[f.layout.Piece(piece).File].Checksum.Algorithm()]; kind != nil {
+	if kind := crcs[f.layout.Files[f.layout.Piece(piece).File].Checksum.Kind()]; kind != nil {
 		value := kind.update(0, data)
 		f.mu.Lock()
 		defer f.mu.Unlock()

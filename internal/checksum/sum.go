@@ -29,7 +29,7 @@ func Like(c dataset.Checksum) *Sum {
 		s.Write([]byte(header))
 		return s
 	}
-	s := &Sum{algorithm: c.Algorithm(), hashes: hashesOf(c.Algorithm()), room: math.MaxInt64, parts: c.PartSizes()}
+	s := &Sum{algorithm: c.Kind(), hashes: hashesOf(c.Kind()), room: math.MaxInt64, parts: c.PartSizes()}
 	if s.parts != nil {
 		s.room = s.parts[0]
 	}
@@ -48,7 +48,7 @@ func hashesOf(algorithm string) []hash.Cloner {
 		return []hash.Cloner{&crc{crcKind: kind}}
 	}
 	switch algorithm {
-	case dataset.MD5, dataset.VaultMD5:
+	case dataset.MD5, dataset.VaultMD5, dataset.StoreMD5:
 		return []hash.Cloner{md5.New().(hash.Cloner)}
 	case dataset.SHA1:
 		return []hash.Cloner{sha1.New().(hash.Cloner)}

@@ -73,7 +73,25 @@ const (
 	VaultMD5  = "vault-md5" // an ETag, or a header that nobody chose to rely on
 	// VaultSHA256 is a digest that came with a read. Other peers may not have seen it, so it cannot settle a piece.
 	VaultSHA256 = "vault-sha256"
+	// StoreMD5 is an MD5 that the store itself took of the bytes. Like an ETag of AWS, it names them; see File.Same.
+	StoreMD5 = "store-md5"
 )
+
+// CRC32CBeside returns the algorithm of a CRC32C that carries the file's StoreMD5 along. It is for a file so large that to check the MD5 would be slow.
+func CRC32CBeside(storeMD5 string) string { return crc32cBeside + storeMD5 }
+
+const crc32cBeside = CRC32C + "/" + StoreMD5 + "="
+
+// Kind is Algorithm, less any MD5 that is only carried along.
+func (c Checksum) Kind() string {
+	if strings.HasPrefix(c.Algorithm(), crc32cBeside) {
+		return CRC32C
+	}
+	return c.Algorithm()
+}
+
+// namesBytes reports whether c has a StoreMD5.
+func (c Checksum) namesBytes() bool { return c.Algorithm() == StoreMD5 || c.Kind() != c.Algorithm() }
 
 // GitSHA1 returns the algorithm by which Git names a file of this size: the SHA-1 of a header that has the size, and then of the bytes.
 // It catches only accidents.

@@ -23,7 +23,7 @@ const (
 	placeMask = spelledBit - 1
 )
 
-var commonAlgorithms = []string{"", SHA256, MD5, SHA256AndMD5, CRC32, CRC32C, CRC64NVME, SHA1, VaultMD5}
+var commonAlgorithms = []string{"", SHA256, MD5, SHA256AndMD5, CRC32, CRC32C, CRC64NVME, SHA1, VaultMD5, StoreMD5}
 
 // ChecksumFields has what the methods of a Checksum return.
 type ChecksumFields struct {

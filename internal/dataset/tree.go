@@ -19,8 +19,8 @@ const maxLinkHops = 40
 // Same reports whether the vault says that two files have the same bytes.
 func (f File) Same(other File) bool {
 	switch {
-	case !f.SameByETag(other):
-		return false
+	case !f.SameByETag(other): // an upload of the same bytes to Google has a new version
+		return f.Checksum.namesBytes() && f.Checksum == other.Checksum && f.Size == other.Size && f.Object == other.Object
 	case !f.Timed && !other.Timed:
 		return true
 	case f.Written == 0 || other.Written == 0: // as in a seal, or a record of release dea0d410

@@ -28,11 +28,8 @@ func TestOneOddAnswerEndsNoGet(t *testing.T) {
 					}
 					return message == "denied access"
 				})
-				if run := s.start(f.Peers[0], "get", "--trust-mtime"); message == "denied access" {
-					f.Peers[0].AwaitDone()
-				} else {
-					knownbug.Expect(f.T, "odd-answer-ends-get", refusalOf(run, message))
-				}
+				s.start(f.Peers[0], "get", "--trust-mtime")
+				f.Peers[0].AwaitDone()
 			})
 		})
 	}

@@ -103,6 +103,12 @@ func TestAnEmptiedBucketMayEmptyACopy(t *testing.T) {
 			}
 			return r.URL.Query().Has("prefix")
 		})
-		knownbug.Expect(f.T, "emptied-bucket-is-refused", refusalOf(s.start(p, "get", "--allow-empty"), "no key has this prefix"))
+		if refusalOf(s.start(p, "get"), "no key has this prefix") == nil {
+			f.Error("the copy was emptied unasked")
+		}
+		s.start(p, "get", "--allow-empty").AwaitExit(0)
+		if left, err := os.ReadDir(p.Out); err != nil || len(left) > 0 {
+			f.Errorf("the copy has %v (%v)", left, err)
+		}
 	})
 }

@@ -55,6 +55,7 @@ func TestAnEmptyPageOfKeysMayNameOnlyTheNextMarker(t *testing.T) {
 			}
 			return first
 		})
-		knownbug.Expect(f.T, "empty-page-ends-listing", refusalOf(s.start(f.Peers[0], "get"), "the same page of keys"))
+		s.start(f.Peers[0], "get")
+		f.Peers[0].AwaitDone()
 	})
 }

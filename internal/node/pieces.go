@@ -47,7 +47,7 @@ type Reads interface {
 	Arrivals() int64
 	Trouble() string
 	HeldByDisk() bool
-	StopIfUnreadable()
+	StopIfUnreadable(waits func() bool)
 }
 
 // A MismatchError is what Run returns if the data fails its checksum or its seal.

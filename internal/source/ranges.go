@@ -143,8 +143,10 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 	if err := r.charge(wanted, off, n); err != nil {
 		return err
 	}
+	var short bool
 	err := r.attempt(ctx, wanted, f, off, n, r.patience(0), func(ctx context.Context, in intake) error {
 		release() // since next may itself have to read something
+		short = in.Short > 0
 		if !in.Sized {
 			r.heldBack.Store(true)
 			return errUnsized
@@ -158,9 +160,9 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 		}
 		return nil
 	})
-	if err == nil || Fatal(err) && !errors.Is(err, errRangeDenied) {
+	if err == nil || Fatal(err) && !errors.Is(err, errRangeDenied) && !(errors.Is(err, rest.ErrRangeIgnored) && r.bearsIgnoredRange()) {
 		return err
-	} else if errors.Is(err, rest.ErrRepeated) {
+	} else if short || errors.Is(err, rest.ErrRepeated) {
 		return nil
 	}
 	return backend.Pause(wanted, r.OnRetry, err, 0)

@@ -18,7 +18,7 @@ func (r *Reader) withShortcuts(ctx context.Context, f dataset.File) context.Cont
 		return ctx
 	}
 	return rest.WithShortcuts(ctx, &r.shortcuts, func() {
-		if backend.Pinned(f) {
+		if backend.Pinned(f) && !r.Source.Traits().KeepsVersions {
 			r.redirected.LoadOrStore(f.Name, f)
 		}
 	})

@@ -99,7 +99,7 @@ func version(etag *azcore.ETag) string {
 
 func keyOf(name string, p container.BlobProperties, metadata map[string]*string) objects.Key {
 	k := objects.Key{Name: name, Size: -1, ETag: version(p.ETag), ModTime: dataset.ModTimeOf(value(p.LastModified))}
-	if p.ContentLength != nil {
+	if k.Archived = value(p.AccessTier) == blob.AccessTierArchive; p.ContentLength != nil {
 		k.Size = *p.ContentLength
 	}
 	if len(p.ContentMD5) == md5.Size && value(p.BlobType) == blob.BlobTypeBlockBlob { // other kinds keep their MD5 when they are written to
@@ -136,7 +136,8 @@ func (s store) List(ctx context.Context, prefix, _, token string) (keys []object
 
 func (s store) Head(ctx context.Context, key string) (objects.Key, error) {
 	p, err := s.container.NewBlobClient(key).GetProperties(ctx, nil)
-	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType, LastModified: p.LastModified}, p.Metadata), Explain(err)
+	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType, LastModified: p.LastModified,
+		AccessTier: (*blob.AccessTier)(p.AccessTier)}, p.Metadata), Explain(err)
 }
 
 func (s store) Get(ctx context.Context, key, etag string, off, n int64) (resp *http.Response, served string, err error) {

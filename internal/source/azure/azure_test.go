@@ -85,7 +85,7 @@ func TestEmulator(t *testing.T) {
 		must := func(_ any, err error) { Must(t, err) }
 		must(c.Create(t.Context(), nil))
 		folder := &blockblob.UploadBufferOptions{Metadata: map[string]*string{"hdi_isfolder": new("true")}}
-		return Store{URL: "az://" + name + "/", Options: source.Options{CredentialsFile: TempFile(t, connection), Dial: OnlyLoopback(t)}, Sum: md5Of, Bare: true, NoBackslash: true,
+		return Store{URL: "az://" + name + "/", Options: source.Options{CredentialsFile: TempFile(t, connection), Dial: OnlyLoopback(t)}, Sum: md5Of, Bare: true, NoBackslash: true, ChecksSignatures: true,
 			Put:    func(name string, data []byte) { must(c.NewBlockBlobClient(name).UploadBuffer(t.Context(), data, nil)) },
 			Mkdir:  func(name string) { must(c.NewBlockBlobClient(name).UploadBuffer(t.Context(), nil, folder)) },
 			Remove: func(name string) { must(c.NewBlobClient(name).Delete(t.Context(), nil)) }}
@@ -154,6 +154,26 @@ func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
 			if _, err := ListToTheEnd(t, MustNew(t, "az://box/a", o)); !errors.Is(err, want) {
 				t.Errorf("with the store %v ahead, its %d gave %v", skew, status, err)
 			}
+		}
+	}
+}
+
+func TestAnArchivedBlobIsUnreadableUntilItIsRehydrated(t *testing.T) {
+	t.Parallel()
+	src := mock.At(t, "", func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("ETag", `"0x1"`); r.URL.Path != "/box/warm" {
+			w.Header().Set("X-Ms-Access-Tier", "Archive")
+		}
+		fmt.Fprint(w, "<EnumerationResults><Blobs>")
+		for _, name := range []string{"cold", "warm"} {
+			fmt.Fprintf(w, "<Blob><Name>%s</Name><Properties><Etag>0x1</Etag><Content-Length>1</Content-Length><AccessTier>Archive</AccessTier></Properties></Blob>", name)
+		}
+		fmt.Fprint(w, "</Blobs></EnumerationResults>")
+	})
+	MustList(t, src)
+	for needed, want := range map[string]bool{"cold": true, "warm": false, "none of them": false} {
+		if err := src.Traits().Unreadable(t.Context(), func(name string) bool { return name == needed }); source.Fatal(err) != want {
+			t.Errorf("for %s it says %v", needed, err)
 		}
 	}
 }

@@ -39,6 +39,8 @@ type Options struct {
 	BucketInHost bool
 	// SkipUnusableKeys leaves out the keys that no file can be named after, such as "a//b", and reports them in Listing.Gaps.
 	SkipUnusableKeys bool
+	// AllowEmpty takes a store's prefix that has no keys for an empty tree. Otherwise it is taken for a mistake in the URL.
+	AllowEmpty bool
 	// Traffic, if not nil, counts what is asked of the vault.
 	Traffic *Traffic
 	// Dial, if not nil, makes every connection to the vault, and no proxy is used.

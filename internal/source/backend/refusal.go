@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 )
 
@@ -25,7 +24,11 @@ const statusCalledOff = 499
 
 // Refused classifies an answer that has an error status.
 func Refused(resp *http.Response) *Refusal {
-	r := &Refusal{Status: resp.StatusCode, RetryAfter: retryAfter(resp.Header.Get("Retry-After"))}
+	r := &Refusal{Status: resp.StatusCode, RetryAfter: retryAfter(resp)}
+	if r.Throttled = QuotaWait(resp) > 0; r.Throttled { // even if its status is 403
+		r.Awaits = fmt.Sprintf("its allowance of requests is used up for %v", r.RetryAfter.Round(time.Second))
+		return r
+	}
 	switch r.Status {
 	case http.StatusProxyAuthRequired:
 		r.Fatal = ErrProxyDenied
@@ -82,13 +85,3 @@ func Vanished(err error) error {
 }
 
 var errGone = fmt.Errorf("%w: the file is gone; run again to sync the new version", ErrChanged)
-
-func retryAfter(header string) time.Duration {
-	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
-		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
-	}
-	if at, err := http.ParseTime(header); err == nil {
-		return min(time.Until(at), maxRetryAfter)
-	}
-	return 0
-}

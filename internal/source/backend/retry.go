@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	firstBackoff  = 100 * time.Millisecond
-	maxBackoff    = 10 * time.Second
-	maxRetryAfter = 10 * time.Minute
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 10 * time.Second
 )
 
 // Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls

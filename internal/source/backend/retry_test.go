@@ -25,7 +25,7 @@ func TestRetry(t *testing.T) {
 		}
 		inAMinute := time.Now().Truncate(time.Second).Add(time.Minute).UTC().Format(http.TimeFormat)
 		for header, want := range map[string]time.Duration{"7": 7 * time.Second, "99999": maxRetryAfter, "-1": 0, "soon": 0, inAMinute: time.Minute} {
-			if got := retryAfter(header); got > want || got <= want-time.Second {
+			if got := retryAfter(&http.Response{Header: http.Header{"Retry-After": {header}}}); got > want || got <= want-time.Second {
 				t.Errorf("Retry-After %q: %v", header, got)
 			}
 		}

@@ -62,6 +62,22 @@ func (d *Watchdog) OffDuty(f func()) {
 // Reader returns r, with each byte from it counting as a sign of life.
 func (d *Watchdog) Reader(r io.Reader) io.Reader { return watchedReader{r, d} }
 
+type watchdogKey struct{}
+
+// WithWatchdog tells what lies beneath a request, and reads its answer ahead of the caller, who is watching.
+func WithWatchdog(ctx context.Context, d *Watchdog) context.Context {
+	return context.WithValue(ctx, watchdogKey{}, d)
+}
+
+// Heard returns the body of an answer, with its headers and each byte counting as signs of life for the watchdog in ctx, if there is one.
+func Heard(ctx context.Context, body io.Reader) io.Reader {
+	if d, ok := ctx.Value(watchdogKey{}).(*Watchdog); ok {
+		d.Hear()
+		return d.Reader(body)
+	}
+	return body
+}
+
 type watchedReader struct {
 	io.Reader
 	dog *Watchdog

@@ -5,6 +5,7 @@ package gcs
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
@@ -78,22 +79,33 @@ type object struct {
 	Size        int64 `json:",string"`
 	Generation  string
 	CRC32C      []byte
+	MD5Hash     []byte // which a composite object lacks
 	TimeCreated string // of this generation
 	Metadata    map[string]string
 }
 
-const objectFields = "name,size,generation,crc32c,timeCreated,metadata"
+const objectFields = "name,size,generation,crc32c,md5Hash,timeCreated,metadata"
 
-// key prefers the CRC to the MD5, which composite objects lack, and which is slower to check.
+// checksum keeps the MD5, by which a later upload of the same bytes is known. A large object is checked by its CRC, which is much faster.
+func (o object) checksum() dataset.Checksum {
+	hash, crc := hex.EncodeToString(o.MD5Hash), hex.EncodeToString(o.CRC32C)
+	switch hasMD5, hasCRC := len(o.MD5Hash) == md5.Size, len(o.CRC32C) == crc32.Size; {
+	case hasMD5 && hasCRC && o.Size > objects.SmallObject:
+		return dataset.NewChecksum(dataset.CRC32CBeside(hash), crc)
+	case hasMD5:
+		return dataset.NewChecksum(dataset.StoreMD5, hash)
+	case hasCRC:
+		return dataset.NewChecksum(dataset.CRC32C, crc)
+	}
+	return dataset.Checksum{}
+}
+
 func (o object) key() objects.Key {
-	k := objects.Key{Name: o.Name, Size: o.Size, ETag: version(o.Generation)}
+	k := objects.Key{Name: o.Name, Size: o.Size, ETag: version(o.Generation), Checksum: o.checksum()}
 	created, _ := time.Parse(time.RFC3339Nano, o.TimeCreated)
 	k.ModTime = dataset.ModTimeOf(created)
 	for _, field := range slices.Sorted(maps.Keys(o.Metadata)) {
 		k.ModTime = cmp.Or(backend.ModTimeIn(field, o.Metadata[field]), k.ModTime)
-	}
-	if len(o.CRC32C) == crc32.Size {
-		k.Checksum = dataset.NewChecksum(dataset.CRC32C, hex.EncodeToString(o.CRC32C))
 	}
 	return k
 }
@@ -198,7 +210,7 @@ var rateLimit = regexp.MustCompile(`"reason"\s*:\s*"((?:userR|r)ateLimitExceeded
 func refusal(resp *http.Response, anonymous bool) *backend.Refusal {
 	defer resp.Body.Close()
 	r := backend.Refused(resp)
-	if r.Status > http.StatusForbidden {
+	if r.Status > http.StatusForbidden || r.Throttled {
 		return r
 	}
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))

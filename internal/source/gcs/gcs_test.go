@@ -3,6 +3,8 @@ package gcs_test
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/md5"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -15,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mete/internal/checksum"
 	"mete/internal/dataset"
 	"mete/internal/source"
 	"mete/internal/source/backend"
@@ -33,6 +36,10 @@ func credentials(t *testing.T, issuer http.Handler) string {
 
 func crcOf(data []byte) dataset.Checksum {
 	return dataset.NewChecksum(dataset.CRC32C, fmt.Sprintf("%08x", crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
+}
+
+func md5Of(data []byte) dataset.Checksum {
+	return dataset.NewChecksum(dataset.StoreMD5, fmt.Sprintf("%x", md5.Sum(data)))
 }
 
 var mock = Mock{
@@ -105,7 +112,7 @@ func TestEmulator(t *testing.T) {
 		put := func(name string, data []byte) {
 			send(t, "POST", "/upload/storage/v1/b/"+bucket+"/o?uploadType=media&contentEncoding="+encoding+"&name="+url.QueryEscape(name), data)
 		}
-		return Store{URL: "gs://" + bucket + "/", Options: source.Options{Endpoint: address, Dial: OnlyLoopback(t)}, Sum: crcOf, Put: put,
+		return Store{URL: "gs://" + bucket + "/", Options: source.Options{Endpoint: address, Dial: OnlyLoopback(t)}, Sum: md5Of, Put: put,
 			Mkdir:  func(name string) { put(name+"/", nil) },
 			Remove: func(name string) { send(t, "DELETE", "/storage/v1/b/"+bucket+"/o/"+url.PathEscape(name), nil) }}
 	}
@@ -217,5 +224,29 @@ func TestADocumentThatIsStoredCompressedIsUnpacked(t *testing.T) {
 	Must(t, err)
 	if text, err := Fetch(t.Context(), d, 100); string(text) != "sums" {
 		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+func TestAnUploadOfTheSameBytesIsKnownByItsMD5(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{100, 9 << 20} {
+		listed := func(generation int, data []byte, composite bool) dataset.File {
+			hash, crc := md5.Sum(data), binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))
+			sums := fmt.Sprintf(`"crc32c":%q`, base64.StdEncoding.EncodeToString(crc))
+			if !composite {
+				sums += fmt.Sprintf(`,"md5Hash":%q`, base64.StdEncoding.EncodeToString(hash[:]))
+			}
+			f := MustList(t, mock.At(t, "a", Canned(200, fmt.Sprintf(`{"name":"a","size":"%d","generation":"%d",%s}`, size, generation, sums))))[0]
+			if ok, _ := checksum.Matches(f.Checksum, bytes.NewReader(data)); !ok || f.Checksum.Trusted() {
+				t.Errorf("the checksum %v is wrong, or is trusted against liars", f.Checksum)
+			}
+			return f
+		}
+		data, other := RandomBytes(size), RandomBytes(size + 1)[:size]
+		if first := listed(1, data, false); !first.Same(listed(2, data, false)) || first.Same(listed(2, other, false)) || !first.Same(listed(1, data, true)) {
+			t.Errorf("an upload of %d bytes was misjudged", size)
+		} else if listed(1, data, true).Same(listed(2, data, true)) {
+			t.Error("a CRC was taken to name the bytes")
+		}
 	}
 }

@@ -24,10 +24,13 @@ import (
 )
 
 type hub struct {
-	client *objects.Client
-	token  *token
-	tree   string // the URL that lists the revision
-	files  string // the URL below which its files lie
+	client   *objects.Client
+	token    *token
+	api      string // the URL of the repository in the Hub's API
+	files    string // the URL below which the files of each revision lie
+	revision string // a branch, a tag or a commit, percent-encoded
+
+	commits commits
 
 	denials atomic.Int64 // by the storage, since it last sent a file
 }
@@ -55,9 +58,10 @@ func New(location string, o backend.Options) (backend.Backend, error) {
 		return nil, fmt.Errorf("%w: write HF_ENDPOINT as https://HOST, with no user, password or query", backend.ErrUnsupported)
 	}
 	h := &hub{
-		client: objects.NewClient(endpoint, o),
-		tree:   fmt.Sprintf("%s/api/%s/%s/tree/%s", endpoint, kind, repo, url.PathEscape(revision)),
-		files:  fmt.Sprintf("%s/%s/resolve/%s/", endpoint, strings.TrimPrefix(kind+"/"+repo, "models/"), url.PathEscape(revision)),
+		client:   objects.NewClient(endpoint, o),
+		api:      fmt.Sprintf("%s/api/%s/%s", endpoint, kind, repo),
+		files:    fmt.Sprintf("%s/%s/resolve/", endpoint, strings.TrimPrefix(kind+"/"+repo, "models/")),
+		revision: url.PathEscape(revision),
 	}
 	h.client.HTTP.CheckRedirect = checkRedirect
 	if h.token, err = newToken(o.CredentialsFile); err != nil {
@@ -104,7 +108,8 @@ var nextLink = regexp.MustCompile(`<([^>]*)>[^,]*;\s*rel="?next\b`)
 // List's token is the query of the next page. The rest of that link is ignored: a mirror may leave the Hub's own host in it.
 func (h *hub) List(ctx context.Context, prefix, _, token string) (keys []objects.Key, next string, err error) {
 	folder := strings.TrimSuffix("/"+url.PathEscape(strings.TrimSuffix(prefix, "/")), "/")
-	resp, err := h.send(ctx, http.MethodGet, h.tree+folder+"?"+cmp.Or(token, "recursive=true"), 0, backend.WholeFile)
+	commit, _ := ctx.Value(commitKey{}).(string)
+	resp, err := h.send(ctx, http.MethodGet, h.api+"/tree/"+cmp.Or(commit, h.revision)+folder+"?"+cmp.Or(token, "recursive=true"), 0, backend.WholeFile)
 	if err != nil {
 		return nil, "", err
 	}
@@ -123,6 +128,7 @@ func (h *hub) List(ctx context.Context, prefix, _, token string) (keys []objects
 			return nil, "", errGated
 		} else if e.Type != "directory" {
 			keys = append(keys, keyOf(e.Path, e.Size, cmp.Or(e.LFS.OID, e.OID)))
+			h.commits.note(e.Path, cmp.Or(e.LFS.OID, e.OID), commit)
 		}
 	}
 	if m := nextLink.FindStringSubmatch(strings.Join(resp.Header.Values("Link"), ",")); m != nil {
@@ -134,7 +140,7 @@ func (h *hub) List(ctx context.Context, prefix, _, token string) (keys []objects
 }
 
 func (h *hub) Head(ctx context.Context, key string) (objects.Key, error) {
-	resp, err := h.send(ctx, http.MethodHead, h.fileURL(key), 0, backend.WholeFile)
+	resp, err := h.send(ctx, http.MethodHead, h.fileURL(h.revision, key), 0, backend.WholeFile)
 	if err != nil {
 		return objects.Key{}, err
 	}
@@ -145,20 +151,26 @@ func (h *hub) Head(ctx context.Context, key string) (objects.Key, error) {
 			return objects.Key{}, objects.ErrGarbled
 		}
 	}
+	h.commits.note(key, servedID(resp), servedCommit(resp))
 	return keyOf(key, size, servedID(resp)), nil
 }
 
-// Get sends no If-Match, since that would follow a redirect to storage with other ETags.
-func (h *hub) Get(ctx context.Context, key, _ string, off, n int64) (*http.Response, string, error) {
-	resp, err := h.send(ctx, http.MethodGet, h.fileURL(key), off, n)
+// Get reads at a commit that had the version, so that a push in mid-sync changes nothing.
+// It sends no If-Match, since that would follow a redirect to storage with other ETags.
+func (h *hub) Get(ctx context.Context, key, id string, off, n int64) (*http.Response, string, error) {
+	commit := h.commits.find(key, id)
+	resp, err := h.send(ctx, http.MethodGet, h.fileURL(cmp.Or(commit, h.revision), key), off, n)
+	if commit != "" && backend.Absent(err) { // a squash removes commits, and the branch may still have the file
+		resp, err = h.send(ctx, http.MethodGet, h.fileURL(h.revision, key), off, n)
+	}
 	if err != nil {
 		return nil, "", err
 	}
 	return resp, servedID(resp), nil
 }
 
-func (h *hub) fileURL(key string) string {
-	return h.files + strings.ReplaceAll(url.PathEscape(key), "%2F", "/")
+func (h *hub) fileURL(revision, key string) string {
+	return h.files + revision + "/" + strings.ReplaceAll(url.PathEscape(key), "%2F", "/")
 }
 
 var errGated = fmt.Errorf("%w; the repository is gated: accept its terms on the Hub, and set HF_TOKEN to a token of that account", backend.ErrDenied)

@@ -97,6 +97,10 @@ func TestURLs(t *testing.T) {
 	t.Parallel()
 	asked := make(chan string, 1)
 	o := source.Options{Dial: OnlyLoopback(t), Endpoint: Listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/revision/") {
+			http.Error(w, "this mirror names no commits", 404)
+			return
+		}
 		asked <- r.URL.EscapedPath()
 		w.WriteHeader(404)
 	})) + "/mirror/"}

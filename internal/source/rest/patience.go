@@ -45,7 +45,7 @@ func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 		}
 		cancel(nil)
 	}
-	resp, err := p.Client.Do(req.WithContext(ctx))
+	resp, err := p.Client.Do(req.WithContext(backend.WithWatchdog(ctx, dog)))
 	if err != nil {
 		end()
 		return nil, err

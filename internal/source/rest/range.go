@@ -17,15 +17,45 @@ import (
 // RangeHeader asks for n bytes from off.
 func RangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }
 
+// rangeOf returns the range that a request asks for, if any. Azure's SDK has a header of its own for that, which it spells in lower case.
+func rangeOf(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Range"), strings.Join(map[string][]string(r.Header)["x-ms-range"], ","))
+}
+
 // contentRangeFor returns the Content-Range that answers a request for a range of a file.
 func contentRangeFor(r *http.Request, size string) string {
-	return strings.Replace(r.Header.Get("Range"), "=", " ", 1) + "/" + size
+	return strings.Replace(rangeOf(r), "=", " ", 1) + "/" + size
+}
+
+// beginsRange reports whether a Content-Range answers a request for a range of a file, in whole or in part.
+func beginsRange(contentRange string, r *http.Request, size string) bool {
+	var first, last int64
+	_, err := fmt.Sscanf(rangeOf(r), "bytes=%d-%d", &first, &last)
+	return err == nil && lengthSent(contentRange, first, last+1-first) > 0 && strings.HasSuffix(contentRange, "/"+size)
 }
 
 // StrongETag reports whether an ETag promises identical bytes.
 func StrongETag(etag string) bool { return etag != "" && !strings.HasPrefix(etag, "W/") }
 
-// CheckRange confirms that an answer holds what was asked for. A server may
+// lengthSent returns how many of n bytes from off a Content-Range has, or 0 unless it begins there and has no others.
+func lengthSent(contentRange string, off, n int64) int64 {
+	rest, begins := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-", off))
+	digits, _, ends := strings.Cut(rest, "/")
+	if last, err := strconv.ParseUint(digits, 10, 63); begins && ends && err == nil && int64(last) >= off && int64(last) < off+n {
+		return int64(last) + 1 - off
+	}
+	return 0
+}
+
+// Short returns backend.Answer.Short for an answer that CheckRange has passed.
+func Short(resp *http.Response, off, n int64) int64 {
+	if resp.StatusCode != http.StatusPartialContent {
+		return 0
+	}
+	return lengthSent(resp.Header.Get("Content-Range"), off, n) % n
+}
+
+// CheckRange confirms that an answer holds what was asked for, or the start of that, as RFC 9110 allows. A server may
 // ignore If-Match or Range, so what it says it sent is what counts. A length of -1 is unknown.
 func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length int64) error {
 	if backend.Pinned(f) && !StrongETag(etag) {
@@ -48,7 +78,7 @@ func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length 
 	if contentRange == "" {
 		return rangesIgnored(f)
 	}
-	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1)) || err != nil && total != "*" || length >= 0 && length != n {
+	if sent := lengthSent(contentRange, off, n); sent == 0 || err != nil && total != "*" || length >= 0 && length != sent {
 		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q with a Content-Length of %d", backend.ErrUnsupported, n, off, contentRange, length)
 	}
 	return nil
@@ -57,9 +87,12 @@ func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length 
 // NoRangesAdvice is the way on from a server that serves only whole files, of any size.
 const NoRangesAdvice = "turn them on in the server, or download the data once and serve it with 'mete vault'"
 
+// ErrRangeIgnored marks the error for an answer that has a whole file in place of a range.
+var ErrRangeIgnored = errors.New("the range was ignored")
+
 // rangesIgnored offers to make the file one chunk, if a peer can hold that. One peer then reads it whole, for all.
 func rangesIgnored(f dataset.File) error {
-	err := fmt.Errorf("%w: it ignores range requests; %s", backend.ErrUnsupported, NoRangesAdvice)
+	err := backend.Mark(fmt.Errorf("%w: it ignores range requests; %s", backend.ErrUnsupported, NoRangesAdvice), ErrRangeIgnored)
 	if f.Size <= dataset.HugePiece && !f.Seal {
 		return fmt.Errorf("%w; or if no file is larger than this one, give every peer --chunk-size=%d, and each file is read whole", err, f.Size)
 	}

@@ -43,9 +43,11 @@ var ErrRepeated = errors.New("the vault's answer is the same as its answer to an
 type repeatGuard struct {
 	kept   *pool
 	single *http.Transport // makes a connection for each request
-	// recurring has the subjects of some requests that have cost a kept connection by being made again, as one that confirms
-	// reads is. Those go by single from then on, so that the reads keep their connections.
-	recurring [256]atomic.Uint32
+	quotas quotas
+	// These have the subjects of requests with no range.
+	asked         subjectSet
+	recurring     subjectSet // each has cost a kept connection by being made again, as a poll is, and goes by single from then on
+	unfitForLanes subjectSet
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
@@ -74,11 +76,32 @@ func ForRead(ctx context.Context, f dataset.File, sealed bool) context.Context {
 }
 
 func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if resp := g.quotas.refusal(r); resp != nil {
+		return resp, nil
+	}
+	resp, err := g.send(r)
+	if err == nil {
+		g.quotas.note(r.URL.Host, resp)
+	}
+	return resp, err
+}
+
+// send chooses the kind of connection for a request.
+func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
+	if rangeOf(r) == "" {
+		subject := subjectOf(r, dataset.File{}, http.StatusOK)
+		switch confirmsAgain := g.asked.add(subject) && r.Context().Value(confirmationKey{}) != nil; {
+		case confirmsAgain && !g.unfitForLanes.has(subject):
+			return g.sendOnLane(r, subject)
+		case confirmsAgain || g.recurring.has(subject):
+			return g.single.RoundTrip(r)
+		}
+	}
 	read, _ := r.Context().Value(readKey{}).(read)
 	resp, err := g.sendKept(r, read)
 	if err != ErrRepeated {
 		return resp, err
-	} else if r.Header.Get("Range") == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
+	} else if rangeOf(r) == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
 		return g.single.RoundTrip(r)
 	}
 	return nil, err
@@ -88,14 +111,17 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
 	e := &exchange{fingerprint: fingerprint{subject: subjectOf(r, read.file, http.StatusOK), foreseen: read.foresee(r)}}
 	asked := request{r.Method, subjectOf(r, dataset.File{}, http.StatusOK)}
-	unranged, recurring := r.Header.Get("Range") == "", &g.recurring[asked.subject%uint32(len(g.recurring))]
-	if unranged && recurring.Load() == asked.subject {
-		return g.single.RoundTrip(r)
+	unranged, transport, reused := rangeOf(r) == "", g.kept.take(), false
+	e.onFailure = func() {
+		if reused {
+			g.kept.failed(r.Context(), transport)
+		}
 	}
 	var traced *http.Request
 	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		reused = info.Reused
 		if e.begin(keptConnOf(info.Conn)); unranged && slices.Contains(e.conn.asked, asked) {
-			recurring.Store(asked.subject)
+			g.recurring.add(asked.subject)
 			e.conn.drop()
 		} else if e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
 			e.conn.drop()
@@ -106,8 +132,9 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 			e.conn.asked = append(e.conn.asked, asked)
 		}
 	}}))
-	resp, err := g.kept.take().RoundTrip(traced)
+	resp, err := transport.RoundTrip(traced)
 	if err != nil {
+		e.onFailure()
 		e.abandon()
 		return nil, err
 	}
@@ -120,7 +147,7 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 		e.subject, e.foreseen = subjectOf(r, read.file, resp.StatusCode), 0
 	}
 	repeated, err := e.repeats(resp)
-	if passing := resp.StatusCode >= http.StatusBadRequest && !backend.Fatal(backend.Refused(resp)); passing || repeated {
+	if passing := mayPass(resp); passing || repeated {
 		// A refusal that may pass suits any request, and so would hide that the answers are out of step.
 		if e.conn.dropped.Store(true); !passing && !read.sealChecks(resp) {
 			err = ErrRepeated
@@ -162,7 +189,7 @@ var fingerprintSeed = maphash.MakeSeed()
 // subjectOf is the same for all the requests that an answer with this status would suit.
 func subjectOf(r *http.Request, f dataset.File, status int) uint32 {
 	s := struct{ host, path, query, byteRange, caching, version string }{
-		r.URL.Host, r.URL.Path, WithoutCacheBuster(r.URL).RawQuery, r.Header.Get("Range"), r.Header.Get("Cache-Control"), f.Version}
+		r.URL.Host, r.URL.Path, WithoutCacheBuster(r.URL).RawQuery, rangeOf(r), r.Header.Get("Cache-Control"), f.Version}
 	switch {
 	case status/100 == 3: // a redirect is for the whole URL
 		s.byteRange, s.caching, s.version = "", "", ""
@@ -223,8 +250,9 @@ func Dropped(conn net.Conn) bool {
 
 // An exchange is one request's turn on a keptConn. It stands in for the answer's body, which it hashes on the way.
 type exchange struct {
-	conn    *keptConn
-	hasTurn atomic.Bool
+	conn      *keptConn
+	hasTurn   atomic.Bool
+	onFailure func() // is called if the request fails, or its answer falls silent
 	fingerprint
 
 	content  io.ReadCloser
@@ -308,6 +336,9 @@ func beginsAnswer(body []byte) bool {
 
 func (e *exchange) Read(p []byte) (int, error) {
 	n, err := e.content.Read(p)
+	if errors.Is(err, backend.ErrSilent) {
+		e.onFailure()
+	}
 	if !e.complete {
 		compared, _ := e.hash.Write(p[:min(n, comparedBytes-e.hashed)])
 		e.hashed += compared

@@ -24,7 +24,7 @@ import (
 
 // A keyring holds AWS credentials, and reads them again when they are refused, or cannot be renewed. The SDK
 // renews those that it fetches itself, but reads a credentials file only once.
-// The methods that take no context may be called on nil.
+// Its methods expire, inSession and renewedSince may be called on nil.
 type keyring struct {
 	load      func(context.Context) (aws.Config, error)
 	fixedFile bool // the file of credentials is one that nobody can replace, such as a pipe
@@ -100,6 +100,12 @@ func (k *keyring) expire() (renewable bool) {
 		cache.Invalidate()
 	}
 	return true
+}
+
+func (k *keyring) fromFile() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inFile
 }
 
 // inSession reports whether the last keys were temporary ones.

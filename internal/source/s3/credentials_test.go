@@ -260,7 +260,8 @@ func TestAnExpiredSessionIsWaitedForOnlyIfItCanBeRenewed(t *testing.T) {
 			bucket := ServeS3(t, refuseWith(400, code))
 			bucket.CredentialsFile = c.file
 			for _, key := range []string{"tree/", "file"} { // the answer to a file's HEAD has no code
-				if _, err := MustNew(t, "s3://bucket/"+key, bucket).List(t.Context()); errors.Is(err, source.ErrDenied) != c.final || !strings.Contains(err.Error(), "session has expired") {
+				final := c.final || key == "file" && from == "a file" // as TestRenewedCredentialsAreTakenUp in package source has it
+				if _, err := MustNew(t, "s3://bucket/"+key, bucket).List(t.Context()); errors.Is(err, source.ErrDenied) != final || !strings.Contains(err.Error(), "session has expired") {
 					t.Errorf("%s for %s, with keys from %s: %v", code, key, from, err)
 				}
 			}

@@ -33,6 +33,7 @@ func (s *Bucket) explain(err error) error {
 	_, throttled := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.Code, "KMS.")]
 	_, passing := retry.DefaultRetryableErrorCodes[r.Code]
 	switch {
+	case r.Throttled:
 	case throttled, passing, r.Code == "RequestTimeTooSkewed":
 		r.Fatal, r.Throttled = nil, throttled
 	case sessionIsOver(r.Code) && s.credentials.expire():
@@ -64,10 +65,13 @@ func (s *Bucket) explainHead(ctx context.Context, key string, err error) error {
 		return err
 	}
 	_, listed := call(ctx, s, (*s3.Client).ListObjectsV2, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &key, MaxKeys: new(int32(1))})
-	if r, ok := errors.AsType[*backend.Refusal](listed); ok && sessionIsOver(r.Code) || listed != nil && !backend.Fatal(listed) {
-		return listed
+	r, ok := errors.AsType[*backend.Refusal](listed)
+	if !ok || !sessionIsOver(r.Code) {
+		return err
+	} else if r.Fatal == nil && s.credentials.fromFile() { // which explain has just read again, to no avail
+		r.Fatal = fmt.Errorf("%w; this peer's AWS session has expired, and its file of credentials has no newer one", backend.ErrDenied)
 	}
-	return err
+	return r
 }
 
 // advice says what to do about a denial. An answer to HEAD has no code, so it gets every likely cause.

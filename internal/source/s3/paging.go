@@ -39,7 +39,9 @@ func (s *Bucket) listRange(ctx context.Context, r *objects.Range) error {
 				s.sealListed.Store(true)
 				continue
 			}
-			s.archived.note(name, string(object.StorageClass))
+			if archives(object.StorageClass) {
+				s.archived.Note(ctx, name)
+			}
 			modified := aws.ToTime(object.LastModified).Truncate(time.Second) // as HEAD gives it
 			more, err := r.Take(objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: modified.Unix(), ModTime: dataset.ModTimeOf(modified),
 				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256)})
@@ -58,14 +60,11 @@ func (s *Bucket) listRange(ctx context.Context, r *objects.Range) error {
 }
 
 // turnPage makes in ask for what follows a truncated page. A store that gives no token is asked by marker from then on.
-func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page *s3.ListObjectsV2Output, seen map[string]bool) error {
+func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page keyPage, seen map[string]bool) error {
 	token, was := aws.ToString(page.NextContinuationToken), aws.ToString(in.ContinuationToken)
 	in.StartAfter, in.ContinuationToken = nil, &token
 	if len(page.Contents) == 0 {
-		if token == "" || token == was {
-			return objects.ErrStuck
-		}
-		return nil
+		return s.turnEmptyPage(in, page, was, seen)
 	}
 	last, err := s.nameOf(aws.ToString(page.Contents[len(page.Contents)-1].Key), page.EncodingType)
 	if seen[last] {
@@ -76,6 +75,21 @@ func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page *s3.ListObjectsV2Outpu
 		in.StartAfter, in.ContinuationToken = new(s.key+last), nil
 	}
 	return err
+}
+
+// turnEmptyPage is turnPage for a page with no keys, as a store sends after it has passed over many deleted ones.
+func (s *Bucket) turnEmptyPage(in *s3.ListObjectsV2Input, page keyPage, lastToken string, seen map[string]bool) error {
+	if token := aws.ToString(page.NextContinuationToken); token != "" && token != lastToken {
+		return nil
+	}
+	marker, err := decodeKey(page.nextMarker, page.EncodingType)
+	if marker == "" || err != nil || seen["marker "+marker] {
+		return objects.ErrStuck
+	}
+	seen["marker "+marker] = true
+	s.byMarker.Store(true)
+	in.StartAfter, in.ContinuationToken = &marker, nil
+	return nil
 }
 
 // listObjects is ListObjectsV2, or the same by the first form of that request.
@@ -93,15 +107,22 @@ func (s *Bucket) listObjects(ctx context.Context, in *s3.ListObjectsV2Input, opt
 // errNoListing is for an answer with none of a listing's fields. The SDK takes any such for an empty last page.
 var errNoListing = errors.New("it answers with something other than a listing, as during maintenance; if that lasts, check AWS_ENDPOINT_URL")
 
-func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
+// A keyPage is one answer of a listing.
+type keyPage struct {
+	*s3.ListObjectsV2Output
+	nextMarker string // where a store that gives no token wants the next page to start, if this one is empty
+}
+
+func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page keyPage, err error) {
 	request := func() error {
 		if err := s.haveKeys(ctx); err != nil {
 			return err
 		}
 		var skimmed skimmer
-		if page, err = s.listObjects(ctx, in, skimmed.install); err != nil {
+		if page.ListObjectsV2Output, err = s.listObjects(ctx, in, skimmed.install); err != nil {
 			return err
 		}
+		page.nextMarker = skimmed.nextMarker
 		page.Contents = append(skimmed.objects, page.Contents...)
 		if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
 			return errNoListing
@@ -116,12 +137,16 @@ func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry 
 	return page, err
 }
 
+func decodeKey(listed string, encoding types.EncodingType) (string, error) {
+	if encoding == types.EncodingTypeUrl {
+		return url.QueryUnescape(listed)
+	}
+	return listed, nil
+}
+
 // nameOf returns the part of a listed key below the prefix.
 func (s *Bucket) nameOf(listed string, encoding types.EncodingType) (string, error) {
-	key, err := listed, error(nil)
-	if encoding == types.EncodingTypeUrl {
-		key, err = url.QueryUnescape(listed)
-	}
+	key, err := decodeKey(listed, encoding)
 	name, inside := strings.CutPrefix(key, s.key)
 	if err != nil || !inside {
 		return "", backend.UnsafeName(listed)

@@ -58,7 +58,7 @@ type Bucket struct {
 	sharedETags atomic.Pointer[map[string]bool] // those that the last listing gave to objects of different sizes
 	pattern     atomic.Pointer[pattern]
 	servedTimes sync.Map // with which each of a tree's objects was first served, by its listed time and name
-	archived    archivedKeys
+	archived    objects.Archived
 	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
 	lastUploads atomic.Pointer[map[dataset.File]backend.Upload]
 }
@@ -255,7 +255,7 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		resp.Body.Close()
 		return nil, s.naming(key, err)
 	}
-	answer := &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}
+	answer := &backend.Answer{ReadCloser: resp.Body, Short: rest.Short(resp, off, n), Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}
 	if rest.OnlyTimeGuards(f) {
 		answer.Immutable, answer.Confirm = false, func(ctx context.Context) error { return s.confirmNotRewritten(ctx, f, rest.LastModified(h)) }
 	}

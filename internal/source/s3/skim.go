@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"slices"
@@ -22,8 +23,9 @@ import (
 
 // A skimmer is the HTTP client of one request for a page of keys.
 type skimmer struct {
-	client  rest.Doer
-	objects []types.Object // which come before those that the SDK finds
+	client     rest.Doer
+	objects    []types.Object // which come before those that the SDK finds
+	nextMarker string         // of a page with no objects. The SDK knows none in the second form of listing
 }
 
 // install is an option for the SDK's call.
@@ -45,6 +47,11 @@ func (s *skimmer) Do(req *http.Request) (*http.Response, error) {
 	}
 	var left []byte
 	s.objects, left = skim(page.Bytes())
+	if !bytes.Contains(page.Bytes(), []byte("<Contents>")) {
+		var empty struct{ NextMarker string }
+		xml.Unmarshal(left, &empty) // the SDK reports any error
+		s.nextMarker = empty.NextMarker
+	}
 	resp.Body = io.NopCloser(bytes.NewReader(left))
 	return resp, nil
 }

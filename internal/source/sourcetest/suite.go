@@ -34,6 +34,8 @@ type Store struct {
 	Bare bool
 	// NoBackslash says that no name can have one: the store makes it a slash when the file is put.
 	NoBackslash bool
+	// ChecksSignatures says that it refuses a request whose range was changed on the way.
+	ChecksSignatures bool
 }
 
 // Suite holds every backend to the same behaviour. start returns an empty vault.
@@ -44,6 +46,8 @@ func Suite(t *testing.T, start func(*testing.T) Store) {
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
 		"unpinned reads": conformUnpinned, "documents": conformDocument, "selections": conformSelection,
+		"short answers": conformShortAnswers, "ignored ranges": conformIgnoredRanges, "announced limits": conformAnnouncedLimit,
+		"kept connections": conformKeptConnections, "refused files": conformRefusedFile,
 	}
 	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {
