@@ -2,8 +2,8 @@
 # releases.sh and holds.sh share these functions. They run in a folder that has mete, mete-lab, releases/, seals/ and logs/.
 # The caller sets port and terms, and serves releases/ to the liars at port + 15.
 
-# digest hashes a tree's names, bytes, links and modes. With SHARED set it ignores the write bits, which files lose when versions share them.
-digest() { tar -C "$1" -c --sort=name --mtime=@0 --owner=:0 --group=:0 --numeric-owner --hard-dereference ${SHARED:+--mode=a-w} . | openssl sha256 -r | cut -c-32; }
+# digest hashes a tree's names, bytes, links and modes. With SHARED set it ignores write bits and change times, which a new hard link alters.
+digest() { tar -C "$1" -c --sort=name --mtime=@0 --owner=:0 --group=:0 --numeric-owner --hard-dereference ${SHARED:+--mode=a-w --warning=no-file-changed} . | openssl sha256 -r | cut -c-32; }
 
 # change makes release $1 of the one before. Edited files keep their mtimes, and so their ETags.
 change() (

@@ -18,6 +18,7 @@ func (a *agent) lookAfterCurrent(ctx context.Context) {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
 		}
 		watchAccess(ctx.Err() != nil)
+		a.tellStatus()
 	}
 	look()
 	defer look()

@@ -22,6 +22,7 @@ import (
 type choice struct {
 	Version string
 	Content contentID
+	Move    int64 // the serial of the pointer that gave it, if any
 	Reads   int64 // the chunks that its sync took from the vault
 }
 
@@ -38,7 +39,8 @@ var currentNote = state.Gob[record]("note-current")
 
 // A use is kept with each version that Current has led to.
 type use struct {
-	Turn int       // counts the moves of Current, so the version that was shown last has the highest
+	Turn int // counts the moves of Current, so the version that was shown last has the highest
+	Came time.Time
 	Left time.Time // zero until Current has left the version
 }
 
@@ -81,6 +83,9 @@ func (s *versions) link() string { return filepath.Join(s.dir, Current) }
 // current is the version in use, or the zero version.
 func (s *versions) current() version {
 	target, _ := os.Readlink(s.link())
+	if target = filepath.Clean(target); filepath.Base(filepath.Dir(target)) == releasesDir {
+		return s.folderOf(filepath.Base(target))
+	}
 	return versionNamed(filepath.Base(target))
 }
 
@@ -102,9 +107,13 @@ func (s *versions) rejected() version {
 	return version{}
 }
 
-// staysPinned reports whether Current is pinned, and a release is the very one that the operator has turned away from.
-func (s *versions) staysPinned(r record, c contentID) bool {
-	return s.pinned(r) && !r.Chosen.Content.differs(c)
+// staysPinned reports whether Current is pinned, and a choice is the very one that the operator has turned away from.
+func (s *versions) staysPinned(r record, c choice) bool {
+	return s.pinned(r) && !r.Chosen.Content.differs(c.Content) && r.Chosen.Move == c.Move
+}
+
+func (s *versions) whyPinned(chosen version) string {
+	return fmt.Sprintf("%s has been moved by hand, and does not lead to the latest version, %s; it stays until the next release, or until you remove it", s.link(), s.nameOf(chosen))
 }
 
 // checkCurrent refuses to replace anything but a link to a version, or any link where the agent has had its own.
@@ -140,10 +149,10 @@ func (s *versions) noteMove(r record, v version) record {
 	turn := 0
 	for other, u := range s.uses(all) {
 		if turn = max(turn, u.Turn); other != v && u.Left.IsZero() {
-			_ = useNote.Write(s.path(other), use{u.Turn, time.Now()})
+			_ = useNote.Write(s.path(other), use{u.Turn, u.Came, time.Now()})
 		}
 	}
-	_ = useNote.Write(s.path(v), use{Turn: turn + 1})
+	_ = useNote.Write(s.path(v), use{Turn: turn + 1, Came: time.Now()})
 	s.appendHistory(v, r.Chosen)
 	r.Last = v.String()
 	s.write(r)
@@ -183,7 +192,7 @@ func (s *versions) showLocked(c choice) error {
 	r, err := s.followLocked()
 	if err != nil {
 		return err
-	} else if s.staysPinned(r, c.Content) {
+	} else if s.staysPinned(r, c) {
 		r.Chosen = c
 		s.write(r)
 		return errPinned
@@ -194,7 +203,9 @@ func (s *versions) showLocked(c choice) error {
 	}
 	r.Next = c
 	s.write(r)
-	if err := s.replaceLink(Current, filepath.Join(versionsDir, c.Version)); err != nil {
+	if err := s.offer(v, true); err != nil {
+		return err
+	} else if err := s.replaceLink(Current, s.publicName(v)); err != nil {
 		return err
 	}
 	if r.Chosen, r.Next = c, (choice{}); r.Last != c.Version {
@@ -205,10 +216,12 @@ func (s *versions) showLocked(c choice) error {
 	return nil
 }
 
+// inFolder returns the path of a name in the folder where the versions were made, though a link to that may have been turned this moment.
+func (s *versions) inFolder(name string) string { return filepath.Join(filepath.Dir(s.pin.Name), name) }
+
 // replaceLink makes or replaces a link in the agent's folder, atomically and durably.
 func (s *versions) replaceLink(name, target string) error {
-	dir := filepath.Dir(s.pin.Name) // where the versions were made, though a link to the folder may have been turned this moment
-	link, next := filepath.Join(dir, name), filepath.Join(dir, nextLink)
+	link, next := s.inFolder(name), s.inFolder(nextLink)
 	fenced := state.Fenced(s.pin.Name)
 	_ = fenced.Remove(next) // a kill may have left one
 	if err := fenced.Symlink(target, next); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/disk"
+	"mete/internal/repo"
 )
 
 // A job holds a version with a shared flock on the version's folder, or on the version itself if that is one file.
@@ -73,7 +74,7 @@ func (s *versions) held(v version) bool {
 const PathVariable = "METE_PATH"
 
 // Variables are those that mete sets for the commands that it runs. They are no settings.
-var Variables = []string{PathVariable, "METE_PREVIOUS", "METE_CHANGED"}
+var Variables = []string{PathVariable, previousVariable, changedVariable}
 
 // A Hold keeps one of an agent's versions from being pruned. It lasts until it is released, or until every process that has File open has ended.
 type Hold struct {
@@ -124,10 +125,17 @@ func locate(dir, name string) (string, error) {
 	}
 	if name == Current {
 		return realPath(link, maxLinks), nil
-	} else if versionNamed(name).String() != name {
-		return "", fmt.Errorf("this node does not have %q in %s", name, dir)
 	}
-	return realPath(filepath.Join(dir, versionsDir, name), maxLinks), nil
+	path := filepath.Join(dir, releasesDir, name)
+	if repo.CheckName(name) != nil {
+		return "", fmt.Errorf("this node does not have %q in %s", name, dir)
+	} else if versionNamed(name).String() == name && gone(path) {
+		path = filepath.Join(dir, versionsDir, name)
+	}
+	if path = realPath(path, maxLinks); !gone(markOf(path)) {
+		return "", fmt.Errorf("%s in %s is not ready, since it has not passed the agent's --prepare", name, dir)
+	}
+	return path, nil
 }
 
 func isAt(f *os.File, path string) bool {

@@ -84,7 +84,7 @@ const lateJoining = 10 * time.Minute
 // Data that is on the disk, in whole or in part, is served or resumed at any hour.
 func (a *agent) awaitHours(ctx context.Context, s *observation) error {
 	now := time.Now()
-	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.latestHas(s.listing.Files) {
+	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files) {
 		return nil
 	}
 	if a.Hours.next(now.Add(-lateJoining)).Before(now) && a.fleetIsSyncing(ctx, s, now.Add(4*askTimeout)) {

@@ -48,6 +48,9 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			}
 			continue
 		}
+		if !gone(a.versions.path(v)) && other.serial > v.serial { // a return to a kept release leaves later work for a later sync
+			continue
+		}
 		if r != nil {
 			err = r.Reclaim(ctx)
 		}
@@ -70,8 +73,11 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 	return donors, nil
 }
 
-// mayLink reports whether two versions may share files by hard links. A link between folders of the same data spreads no write to another release.
-func (a *agent) mayLink(one, other version) bool { return a.HardLinks || one.data == other.data }
+// mayLink reports whether two versions may share files by hard links. A link between folders of the same data spreads
+// no write to another release. But no version is linked under --prepare, whose writes must not reach one that is in use.
+func (a *agent) mayLink(one, other version) bool {
+	return a.PrepareCommand == "" && (a.HardLinks || one.data == other.data)
+}
 
 // leftByGet returns what 'get' has saved for this folder, and whether it has published a copy there.
 // A record that cannot be read must not stop the agent, as it is none of its own.

@@ -16,9 +16,9 @@ type orphanEnder struct {
 }
 
 // poll signals the orphans that hold the hook's lock of out. It reports whether any has yet to be waited for.
-func (o *orphanEnder) poll(out string) bool {
-	found := orphans(state.HookLock.In(state.Dir(out)))
-	if lock, err := state.HookLock.Lock(out); err == nil { // the hook has returned during the scan, so its background jobs may stay
+func (o *orphanEnder) poll(name state.Name, out string) bool {
+	found := orphans(name.In(state.Dir(out)))
+	if lock, err := name.Lock(out); err == nil { // the hook has returned during the scan, so its background jobs may stay
 		lock.Close()
 		found = nil
 	}

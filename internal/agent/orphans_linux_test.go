@@ -32,7 +32,7 @@ func TestAHookWhoseGuardIsKilledEndsBeforeItsRunDoes(t *testing.T) {
 func TestAHookWhoseGuardAndAgentAreKilledEndsBeforeTheNextBegins(t *testing.T) {
 	t.Parallel()
 	dir, out, log := t.TempDir(), outWithState(t), slog.New(slog.DiscardHandler)
-	lock, err := lockHook(t.Context(), out, log)
+	lock, err := lockHook(t.Context(), state.HookLock, out, log)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -224,6 +224,9 @@ func roomFor(files []dataset.File, counts func(*dataset.File) bool) (bytes int64
 
 // published is a time that every node sees alike, and that is usually when the release was published.
 func (s *observation) published() int64 {
+	if s.named.Name != "" {
+		return max(s.named.move*int64(time.Millisecond), s.named.Time.UnixNano())
+	}
 	latest := max(s.listing.SealFile.ModTime, s.listing.Marker.ModTime)
 	for i := range s.listing.Files {
 		latest = max(latest, s.listing.Files[i].ModTime)

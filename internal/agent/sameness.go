@@ -63,7 +63,9 @@ func (s *versions) alike(ctx context.Context, a, b version) bool {
 
 // sameEntries compares what a digest does not cover: types, modes and links, and if asked, times.
 func (s *versions) sameEntries(a, b version, times bool) bool {
-	if a.data == b.data {
+	if s.labelOf(a).Release.Name != s.labelOf(b).Release.Name { // each name is a release of its own
+		return false
+	} else if a.data == b.data {
 		return true
 	}
 	one, _, _, err1 := depot.Stored(s.path(a))

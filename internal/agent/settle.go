@@ -98,7 +98,7 @@ const shortestOutage = 5 * time.Second
 // isWhole reports whether something other than time shows that the upload is over.
 func (a *agent) isWhole(s *observation) bool {
 	switch {
-	case a.vouchedFor(), s.bySealAlone(), s.sameVault(a.syncing):
+	case a.vouchedFor(), s.bySealAlone(), s.named.Name != "", s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
 		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latestHas(s.listing.Files)

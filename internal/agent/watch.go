@@ -92,7 +92,7 @@ func (a *agent) rest(ctx context.Context) {
 	// All peers load their files on the same second, so that they move to a new roster together.
 	nextLoad := func() <-chan time.Time { return time.After(time.Until(time.Now().Truncate(a.Every).Add(a.Every))) }
 	var localSeal <-chan time.Time
-	if m := a.terms.Manifests; m.HasSeal() && m.Local() {
+	if m := a.terms.Manifests; m.HasSeal() && m.Release == nil && m.Local() {
 		localSeal = time.Tick(checkLocalSeal)
 	}
 	for load := nextLoad(); ; {
@@ -151,6 +151,9 @@ func (a *agent) rest(ctx context.Context) {
 
 func (a *agent) filesChanged(ctx context.Context) bool {
 	peer, terms, err := a.Load(ctx)
+	if err == nil && terms.Manifests.HasSeal() && terms.Manifests.Release != nil { // each load opens the repository anew
+		terms.Manifests = a.terms.Manifests
+	}
 	return err != nil || !peer.Roster.SameMembers(a.roster) || !peer.Key.Equal(a.key) || !reflect.DeepEqual(terms, a.terms)
 }
 
@@ -247,7 +250,7 @@ func (a *agent) heed(ctx context.Context, h hint) {
 		a.ordered = ordered
 		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false
-			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() { // a file may reach that peer first, and its check is free
+			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() || a.pointers.latest != nil { // a file may reach that peer first, and its check is free
 				a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
 			}
 		} else if ordered { // an order vouches for the vault as it is now, and not for what a later look may find

@@ -31,7 +31,7 @@ func (s *screen) trackOutcome(e event.Event) {
 			s.onSuccess()
 		}
 	}
-	if s.success == event.Switched && (e.Event == event.Switched || e.Event == event.Failed) {
+	if s.success == event.Switched && (e.Event == event.Switched || e.Event == event.Failed || e.Event == event.Rejected) {
 		s.closeBill()
 	}
 }

@@ -16,11 +16,12 @@ type Kind string
 
 // The guards. kinds says what each one protects.
 const (
-	Deletions Kind = "deletions"
-	Unmounted Kind = "unmounted"
-	WebPage   Kind = "web-page"
-	Mirror    Kind = "mirror"
-	HangUp    Kind = "hang-up"
+	Deletions  Kind = "deletions"
+	Unmounted  Kind = "unmounted"
+	WebPage    Kind = "web-page"
+	Mirror     Kind = "mirror"
+	HangUp     Kind = "hang-up"
+	OldPointer Kind = "old-pointer"
 )
 
 type description struct {
@@ -36,6 +37,7 @@ var kinds = []description{
 	{WebPage, "if that is the data", "copy a file that looks like a maintenance page"},
 	{Mirror, "if no mirror or cache is ever behind the index", "copy files that have no hash from a mirror that may be behind"},
 	{HangUp, "if the server is meant to hang up on this name", "count it as a denial when a web server hangs up on a name that starts with a dot"},
+	{OldPointer, "if the repository was restored from a backup", "let an agent follow, once, a repository's pointer that is older than one it has seen"},
 }
 
 // index returns the kind's place in kinds, or -1.

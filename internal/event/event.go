@@ -14,13 +14,14 @@ const (
 	Saved     Kind = "saved"     // the chunks in Ranges are verified and durable, and will not be read again
 	Convicted Kind = "convicted" // Peer has been proved to lie: Reason, Evidence
 	Waiting   Kind = "waiting"   // the job makes no progress: Reason
-	Mismatch  Kind = "mismatch"  // Peer works on another job: Reason
+	Mismatch  Kind = "mismatch"  // Peer works on another job: Reason, and that job's ID and the peer's Role
 	SetAside  Kind = "set_aside" // files that were in the way have been moved: Path, Names
 	Failed    Kind = "failed"    // the job cannot succeed: Reason
 	Done      Kind = "done"      // the copy is complete and in place: Digest, Job, Reads and the counts of bytes
 	Switched  Kind = "switched"  // an agent has made the version at Path current
 	Postponed Kind = "postponed" // an agent has put off a sync: Reason
 	Pinned    Kind = "pinned"    // somebody else has pointed an agent's link at Path, and the agent leaves it there: Reason
+	Rejected  Kind = "rejected"  // an agent's --prepare has failed in the version at Path: Reason
 	Cost      Kind = "cost"      // what was taken since the last such event: ReadBytes, Reads, Requests, MovedBytes
 )
 

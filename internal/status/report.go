@@ -96,10 +96,12 @@ type Shown struct {
 	// These say why that is not the latest version, if so.
 	Pinned   string `json:"pinned,omitempty"`   // current was moved by hand
 	Rejected string `json:"rejected,omitempty"` // the agent's own test of the latest version has failed
+
+	HookFailed string `json:"hook_failed,omitempty"` // how the hook has failed in this version
 }
 
 func (s Shown) printable() Shown {
-	return Shown{printable(s.Release, maxText), s.Time, printable(s.Digest, maxDigest), printable(s.Pinned, maxText), printable(s.Rejected, maxText)}
+	return Shown{printable(s.Release, maxText), s.Time, printable(s.Digest, maxDigest), printable(s.Pinned, maxText), printable(s.Rejected, maxText), printable(s.HookFailed, maxText)}
 }
 
 // Bounds on what a Report may make its reader hold.
@@ -311,7 +313,7 @@ func (r *Reporter) current() (Report, bool) {
 		now = Report{Cost: now.Cost}
 	}
 	// A long reason would push the whole Report past what its reader takes.
-	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed, r.shown.Rejected, r.shown.Pinned), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
+	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed, r.shown.Rejected, r.shown.Pinned, r.shown.HookFailed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
 	now.Protocol, now.Dataset, now.Succeeded, now.Mirror = job.Version, printable(r.Dataset, maxWord), r.succeeded, r.mirror
 	if now.Shown = r.shown; now.Failed != "" {
 		now.Done, now.Waiting = false, ""

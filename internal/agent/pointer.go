@@ -1,0 +1,188 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/doubt"
+	"mete/internal/event"
+	"mete/internal/mesh"
+	"mete/internal/node"
+	"mete/internal/repo"
+	"mete/internal/resolve"
+	"mete/internal/source"
+	"mete/internal/state"
+	"mete/internal/watch"
+)
+
+// This file follows a repository's pointer, for an agent with --release.
+//
+// Every move of the pointer begins a sync, even one to a release that the node keeps, so that whatever is shown has just been read back.
+// During a roll-out the pointer names two releases. Every node takes the current one first and then that of the roll-out, so both have all the members.
+
+// A namedRelease is a release of a repository, as one move of the pointer gives it to this node. It is zero for any other source.
+type namedRelease struct {
+	repo.Release
+	move int64 // the pointer's serial; 0 if the agent was given one release by its name
+	// withheld says that the node fetches and prepares the release, and does not switch to it.
+	withheld bool
+	// interim says that the release of a roll-out comes next.
+	interim bool
+	// other is the second release that the pointer names, if any.
+	other string
+}
+
+func (n namedRelease) same(o namedRelease) bool {
+	n.Time, o.Time = time.Time{}, time.Time{} // which has a zone, and so cannot be compared by ==
+	return n == o
+}
+
+// pointerNote has the latest pointer that each repository has served, by its address.
+var pointerNote = state.Gob[map[string]repo.Pointer]("note-pointers")
+
+// pointers is what the main loop remembers of a repository.
+type pointers struct {
+	latest    *repo.Pointer
+	tookOlder bool                   // --allow old-pointer has been used up
+	servedOld atomic.Pointer[string] // the warning, while the vault serves an older pointer
+}
+
+func (p *pointers) oldWarning() string { return *cmp.Or(p.servedOld.Load(), new("")) }
+
+// pointer makes one attempt to read the pointer. It returns the latest that it has ever seen, since a cache may serve an older one.
+func (a *agent) pointer(ctx context.Context, r repo.Reader) (*repo.Pointer, error) {
+	p, err := r.Pointer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	known := &a.pointers
+	if known.latest == nil {
+		noted, err := pointerNote.ReadIfAny(a.versions.locked())
+		if err != nil {
+			return nil, err
+		}
+		known.latest = new(noted[a.Address])
+	}
+	if p.Serial < known.latest.Serial && p.Serial > 0 && a.terms.Allow.Has(doubt.OldPointer) && !known.tookOlder {
+		known.tookOlder = true
+	} else if p.Serial < known.latest.Serial {
+		why := doubt.OldPointer.Refuse(errors.New("the vault serves an older pointer than it has before, as a cache may, so the agent goes by the later one")).Error()
+		if known.servedOld.Swap(&why) == nil {
+			a.Log.Warn(why, "served", p.Serial, "seen", known.latest.Serial)
+		}
+		return known.latest, nil
+	}
+	if p.Serial != known.latest.Serial {
+		noted, _ := pointerNote.Read(a.versions.locked())
+		if noted == nil {
+			noted = map[string]repo.Pointer{}
+		}
+		noted[a.Address] = *p
+		if err := pointerNote.Write(a.versions.locked(), noted); err != nil { // a full disk must not keep a sync from making room
+			a.Log.Warn("could not note the pointer, so after a restart a cache could take this node back", "err", err)
+		}
+	}
+	known.latest = p
+	known.servedOld.Store(nil)
+	return p, nil
+}
+
+// A pointerSign lets a watcher check the pointer, as the page manifestSign.
+type pointerSign struct {
+	*agent
+	repo repo.Reader
+}
+
+func (s pointerSign) Peek(ctx context.Context, _ source.Page) (dataset.Hash, error) {
+	p, err := s.pointer(ctx, s.repo)
+	if source.Fatal(err) { // it counts as absent, and the look says why
+		return dataset.Hash{}, nil
+	} else if err != nil {
+		return dataset.Hash{}, err
+	}
+	return signOf(p), nil
+}
+
+func signOf(p *repo.Pointer) dataset.Hash {
+	sign := fmt.Append(nil, p.Serial)
+	for _, r := range p.Named() {
+		sign = fmt.Append(sign, " ", r.Name, " ", r.Seal)
+	}
+	return sha256.Sum256(sign)
+}
+
+// listRelease is list for a repository. It reads the pointer, and the seal of the release that is due.
+func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, name string) error {
+	sign := manifestSign
+	err := source.Retry(ctx, a.retrying, func() error {
+		p, err := a.pointer(ctx, r)
+		if err != nil {
+			return err
+		} else if sign.Sum = signOf(p); name == repo.Current && p.Named() != nil {
+			s.named, err = a.pick(p, s.peer)
+		} else {
+			s.named.Release, err = r.Find(ctx, p, name)
+		}
+		return err
+	})
+	a.setWatcher(watch.New(pointerSign{a, r}, a.pace(), []source.Page{sign}, nil, time.Now()))
+	if err != nil {
+		return err
+	} else if err := a.versions.checkName(s.named.Release); err != nil {
+		if err.Error() != a.complaint {
+			a.Report(event.Event{Event: event.Failed, Reason: err.Error()})
+		}
+		return untilChanged{err}
+	}
+	s.useSource(s.peer.Source)
+	l, err := resolve.Release(source.WithOnRetry(ctx, a.retries), s.peer.Source, a.versions.billed(s.terms), a.versions.locked(), a.Log)
+	s.setListing(l)
+	return err
+}
+
+// useSource points an observation at a vault that has just been opened. Under --release it reads one release there, wherever the pointer goes.
+func (s *observation) useSource(vault source.Source) {
+	if r, _, ok := repo.Of(vault); ok {
+		vault = r.Source(s.named.Release)
+		s.terms = s.terms.ForRelease(vault)
+	}
+	s.peer.Source = vault
+}
+
+// pick chooses the release to sync now, of those that a pointer names.
+func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
+	if p.Rollout == nil {
+		return namedRelease{Release: *p.Current, move: p.Serial}, nil
+	}
+	name, err := nodeName(peer)
+	if err != nil {
+		return namedRelease{}, err
+	}
+	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, withheld: p.For(name) != &p.Rollout.Release}
+	if p.Current == nil {
+		return next, nil
+	}
+	next.other = p.Current.Name
+	first := namedRelease{Release: *p.Current, move: p.Serial, withheld: !next.withheld && a.versions.current() != (version{}), interim: true, other: next.Name}
+	rejected := a.syncing != nil && a.syncing.named.move == p.Serial && a.standing.rejectionOf(func(r *rejection) bool { return r.release == first.Name }) != nil
+	if v := a.versions.folderOf(first.Name); rejected || a.versions.keeps(first.Release) && (first.withheld || a.versions.confirm(v, p.Serial)) {
+		return next, nil
+	}
+	return first, nil
+}
+
+// nodeName returns what a roll-out's glob is matched with: the node's name on the roster, or else its host name.
+func nodeName(peer node.Config) (string, error) {
+	_, alone := peer.Network.Transport.(mesh.Offline)
+	if id, err := peer.Identity(); err == nil && id.Self >= 0 && id.Self < len(peer.Roster.Peers) && !alone {
+		return peer.Roster.Peers[id.Self].Name, nil
+	}
+	return os.Hostname()
+}

@@ -1,0 +1,197 @@
+package agent
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/disk"
+	"mete/internal/event"
+	"mete/internal/state"
+)
+
+// This file readies a finished version before Current may lead to it: it carries over the local files, and runs --prepare.
+//
+// A version is marked as unprepared from before its folder appears until it has passed. The mark lies beside
+// the folder and not in the private state folder, because 'mete run' must see it as any user.
+
+const (
+	previousVariable = "METE_PREVIOUS"
+	changedVariable  = "METE_CHANGED"
+
+	unpreparedSuffix = ".unprepared"
+
+	// These are in a state folder.
+	prepareLock state.Name = "prepare-lock"
+	changedList state.Name = "changed" + disk.TempSuffix
+)
+
+// markOf returns the path of the mark of the version at path.
+func markOf(path string) string {
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+unpreparedSuffix)
+}
+
+func (s *versions) prepared(v version) bool { return gone(markOf(s.path(v))) }
+
+// setPrepared removes or makes a version's mark, durably.
+func (s *versions) setPrepared(v version, prepared bool) error {
+	if s.prepared(v) == prepared {
+		return nil
+	}
+	fenced, mark := state.Fenced(s.pin.Name), markOf(filepath.Join(s.pin.Target, v.String()))
+	if prepared {
+		return cmp.Or(fenced.Remove(mark), fenced.SyncDir(s.pin.Target))
+	}
+	f, err := disk.Create(fenced, mark)
+	if err != nil {
+		return disk.Explain(err)
+	}
+	return cmp.Or(f.Close(), fenced.SyncDir(s.pin.Target))
+}
+
+// removeStaleMarks removes the marks of versions that are gone.
+func (s *versions) removeStaleMarks(working version) {
+	entries, _ := os.ReadDir(s.locked())
+	for _, e := range entries {
+		name, isMark := strings.CutSuffix(e.Name(), unpreparedSuffix)
+		if v := versionNamed(name); isMark && v != working && gone(s.path(v)) && gone(state.Dir(s.path(v))) {
+			_ = s.setPrepared(v, true) // it does no harm if it stays
+		}
+	}
+}
+
+// markUnprepared marks a version that is about to be made, or made again.
+func (a *agent) markUnprepared(v version) error {
+	path := a.versions.path(v)
+	if a.PrepareCommand == "" && a.Local == nil || !gone(path) && !bare(path) && a.versions.hasNote(v, digestNote) {
+		return nil
+	}
+	if err := createState(path); err != nil { // and so the folder of the versions
+		return err
+	}
+	return a.versions.setPrepared(v, false)
+}
+
+func createState(out string) error {
+	folder, err := state.FolderOf(nil, out)
+	if err != nil {
+		return err
+	}
+	return disk.Explain(folder.Create())
+}
+
+// A rejection says why a version has failed --prepare. It lasts until the agent restarts, or begins on another release or move.
+type rejection struct {
+	version version
+	release string // its name in the repository, if any
+	why     string
+}
+
+func (r *rejection) Error() string { return r.why }
+
+// prepare readies a version unless it has passed already. If the command fails, the error is a *rejection.
+func (t *target) prepare(ctx context.Context, v version) error {
+	if t.versions.prepared(v) {
+		return nil
+	} else if r := t.standing.rejectionOf(func(r *rejection) bool { return r.version == v }); r != nil {
+		return r // the job is done again after a repair, which the command itself may have made necessary
+	}
+	if err := t.carryLocal(t.versions.current(), v); err != nil {
+		return fmt.Errorf("cannot carry over the files of --local: %w", disk.Explain(err))
+	}
+	if t.PrepareCommand != "" {
+		if why, err := t.runPrepare(ctx, v); err != nil {
+			return err
+		} else if why != "" {
+			r := &rejection{v, t.release.named.Name, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
+			t.standing.reject(r)
+			t.tellStatus()
+			t.Log.Error(r.why)
+			t.Report(event.Event{Event: event.Rejected, Reason: r.why, Path: t.versions.path(v)})
+			return r
+		}
+	}
+	made, err := t.hook.survey(v)
+	if err == nil {
+		err = t.hook.save(made)
+	}
+	if err != nil {
+		return err
+	}
+	return t.versions.setPrepared(v, true)
+}
+
+// runPrepare runs the command, and returns why the version is rejected, or "".
+func (t *target) runPrepare(ctx context.Context, v version) (why string, err error) {
+	changed := changedList.In(state.Dir(t.versions.path(v)))
+	defer os.Remove(changed)
+	previous := t.versions.current()
+	if err := t.versions.listChanges(ctx, previous, v, changed); err != nil {
+		return "", fmt.Errorf("cannot list the changes for --prepare: %w", disk.Explain(err))
+	}
+	previousPath := ""
+	if t.versions.leadsTo(previous) && !gone(t.versions.path(previous)) {
+		previousPath = t.versions.publicPath(previous)
+	} else if target, err := filepath.EvalSymlinks(t.versions.link()); err == nil {
+		previousPath = target
+	}
+	output, lastLine, err := copyOutput(os.Stderr)
+	if err != nil {
+		return "", err
+	}
+	t.Log.Info("running --prepare", "version", v)
+	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output,
+		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
+	said := lastLine()
+	switch {
+	case ctx.Err() != nil:
+		return "", ctx.Err()
+	case errors.As(failure, new(interface{ ExitCode() int })):
+		return cmp.Or(said, "it printed nothing") + " (" + failure.Error() + ")", nil
+	case failure != nil: // it could not be started
+		return "", failure
+	case !t.versions.intact(ctx, v):
+		return "the command has changed or removed a file of the release", ctx.Err()
+	}
+	return "", nil
+}
+
+// copyOutput returns a pipe whose text goes on to a writer. lastLine closes the pipe, and returns the last line that was not blank.
+func copyOutput(to io.Writer) (pipe *os.File, lastLine func() string, err error) {
+	from, pipe, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	var last atomic.Pointer[string]
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		defer from.Close()
+		const longest = 256 // as status shows it
+		lines := bufio.NewReaderSize(from, longest)
+		for atStart, err := true, error(nil); err == nil || err == bufio.ErrBufferFull; atStart = err == nil {
+			var part []byte
+			part, err = lines.ReadSlice('\n')
+			_, _ = to.Write(part) // the command must not block on a log that has gone
+			if line := strings.TrimSpace(string(part)); atStart && line != "" {
+				last.Store(&line)
+			}
+		}
+	}()
+	return pipe, func() string {
+		pipe.Close()
+		select {
+		case <-ended:
+		case <-time.After(time.Second): // the command has left a job running, which has the pipe too
+		}
+		return *cmp.Or(last.Load(), new(""))
+	}, nil
+}

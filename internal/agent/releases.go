@@ -1,0 +1,180 @@
+package agent
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/job"
+	"mete/internal/repo"
+	"mete/internal/state"
+)
+
+// This file gives versions the names of their releases, for an agent with --release.
+//
+// Each version holds one release, which its note names. releases/NAME is a link to that version, and Current is a link to releases/NAME.
+// releases/NAME.json appears once the version is ready for use.
+
+const releasesDir = "releases"
+
+// A label says which release a version holds.
+type label struct {
+	Release repo.Release
+	// Job is the ID under which the version was last served, and Terms stands for the roster and the flags that the ID was made with.
+	Job, Terms string
+}
+
+var labelNote = state.Gob[label]("note-release")
+
+// labelOf returns the zero label for a version that came from no repository.
+func (s *versions) labelOf(v version) label {
+	l, _ := labelNote.Read(s.path(v))
+	return l
+}
+
+// nameOf returns a version's name as operators know it: its release's, or else its folder's.
+func (s *versions) nameOf(v version) string { return cmp.Or(s.labelOf(v).Release.Name, v.String()) }
+
+// describe returns a version's name, its time and its digest. Outside a repository the time is when Current came to it.
+func (s *versions) describe(v version) (name string, at time.Time, digest string) {
+	if r := s.labelOf(v).Release; r.Name != "" {
+		return r.Name, r.Time, r.Digest
+	}
+	u, _ := useNote.Read(s.path(v))
+	note, _ := digestNote.Read(s.path(v))
+	return v.String(), u.Came, string(note)
+}
+
+// folderOf returns the version that releases/NAME leads to, or the zero version.
+func (s *versions) folderOf(name string) version {
+	target, _ := os.Readlink(filepath.Join(s.dir, releasesDir, name))
+	return versionNamed(filepath.Base(target))
+}
+
+// publicPath returns the path of a version that is the same on every node, if it has one.
+func (s *versions) publicPath(v version) string { return filepath.Join(s.dir, s.publicName(v)) }
+
+func (s *versions) publicName(v version) string {
+	if name := s.labelOf(v).Release.Name; name != "" && s.folderOf(name) == v {
+		return filepath.Join(releasesDir, name)
+	}
+	return filepath.Join(versionsDir, v.String())
+}
+
+// keeps reports whether the node has a release, ready for use.
+func (s *versions) keeps(r repo.Release) bool {
+	v := s.folderOf(r.Name)
+	return r.Name != "" && !gone(s.path(v)) && s.prepared(v) && s.labelOf(v).Release.Content == r.Content
+}
+
+// checkName refuses a release whose name the node keeps with other content, as after a repository was made anew.
+func (s *versions) checkName(r repo.Release) error {
+	v := s.folderOf(r.Name)
+	if kept := s.labelOf(v).Release; kept.Name == r.Name && kept.Content != r.Content && !gone(s.path(v)) {
+		return fmt.Errorf("this node keeps a release named %s whose content is not that of the repository's %[1]s; publish that under a new name", r.Name)
+	}
+	return nil
+}
+
+// placeRelease returns the version in which a release's job runs. That is a kept folder of the release if the job can run there as it stands.
+func (s *versions) placeRelease(all []version, j *job.Job, r repo.Release) version {
+	for _, v := range slices.Concat([]version{s.folderOf(r.Name)}, all) {
+		if had := s.labelOf(v).Release; had.Name == r.Name && had.Content == r.Content && s.runsIn(v, j) {
+			return v
+		}
+	}
+	return versionOf(append(slices.Clip(all), version{})[0].serial+1, j)
+}
+
+// runsIn reports whether a job can run in a version without replacing its folder.
+func (s *versions) runsIn(v version, j *job.Job) bool {
+	return v == versionOf(v.serial, j) || depot.StoredAs(s.path(v), j) != j
+}
+
+// setLabel records a version's release and its job.
+func (s *versions) setLabel(v version, l label) error {
+	if was := s.labelOf(v); was.Job == l.Job && was.Terms == l.Terms && was.Release.Name == l.Release.Name && was.Release.Seal == l.Release.Seal {
+		return nil
+	} else if err := createState(s.path(v)); err != nil {
+		return err
+	}
+	return labelNote.Write(s.path(v), l)
+}
+
+// bind points releases/NAME at a version that has a label. Unless asked to, it does not take the name from another version that is there.
+// The caller holds mu.
+func (s *versions) bind(v version, takeOver bool) error {
+	name := s.labelOf(v).Release.Name
+	if was := s.folderOf(name); name == "" || was == v || !takeOver && !gone(s.path(was)) {
+		return nil
+	}
+	if err := disk.MakeFolders(state.Fenced(s.pin.Name), filepath.Dir(s.pin.Name), s.inFolder(releasesDir)); err != nil {
+		return disk.Explain(err)
+	}
+	return s.replaceLink(filepath.Join(releasesDir, name), filepath.Join("..", versionsDir, v.String()))
+}
+
+// offer makes a prepared version available by its release's name. The caller holds mu.
+func (s *versions) offer(v version, takeOver bool) error {
+	r := s.labelOf(v).Release
+	if err := s.bind(v, takeOver); err != nil || r.Name == "" {
+		return err
+	}
+	text, _ := json.Marshal(struct {
+		Name   string    `json:"name"`
+		Time   time.Time `json:"time"`
+		Digest string    `json:"digest"`
+	}{r.Name, r.Time, r.Digest})
+	text = append(text, '\n')
+	path := s.inFolder(filepath.Join(releasesDir, r.Name+".json"))
+	if was, _ := disk.ReadFile(disk.OS, path); slices.Equal(was, text) {
+		return nil
+	}
+	return disk.Explain(disk.Replace(state.Fenced(s.pin.Name), path, s.inFolder(filepath.Join(releasesDir, nextLink)), func(f disk.File) error {
+		_, err := f.WriteAt(text, 0)
+		return err
+	}))
+}
+
+// name is bind or offer for a version that Current is not about to lead to.
+func (s *versions) name(v version) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.prepared(v) {
+		return s.offer(v, s.folderOf(s.labelOf(v).Release.Name) != s.current())
+	}
+	return s.bind(v, false)
+}
+
+// unname removes the name of a version that is being pruned.
+func (s *versions) unname(v version) error {
+	name := s.labelOf(v).Release.Name
+	if name == "" || s.folderOf(name) != v {
+		return nil
+	}
+	fenced, link := state.Fenced(s.pin.Name), s.inFolder(filepath.Join(releasesDir, name))
+	if err := fenced.Remove(link + ".json"); err != nil && !disk.Missing(err) {
+		return err
+	}
+	return cmp.Or(fenced.Remove(link), fenced.SyncDir(filepath.Dir(link)))
+}
+
+// confirm reports whether v is the agent's choice, and may stay so under a move of the pointer. A pin from before that move may not.
+func (s *versions) confirm(v version, move int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, err := s.record()
+	if err != nil || r.Chosen.version() != v || r.Chosen.Move != move && !s.leadsTo(v) {
+		return false
+	} else if r.Chosen.Move != move {
+		r.Chosen.Move = move
+		s.write(r)
+	}
+	return true
+}
