@@ -13,6 +13,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/faketime"
 	"mete/internal/job"
+	"mete/internal/status"
 )
 
 func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
@@ -35,7 +36,7 @@ func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
 			return v
 		}
 		older, chosen := release(1, "a"), release(2, "b")
-		a := &agent{Config: Config{Hook: "true", Every: time.Second, Log: slog.Default()}, versions: s, hook: &hook{versions: s, due: make(chan struct{}, 1)}}
+		a := &agent{Config: Config{Hook: "true", Status: new(status.Reporter), Every: time.Second, Log: slog.Default()}, versions: s, hook: &hook{versions: s, due: make(chan struct{}, 1)}}
 		a.stalled.Store(true)
 		defer background(t.Context(), a.lookAfterCurrent)()
 		for _, v := range []version{older, chosen} {

@@ -22,6 +22,7 @@ import (
 	"mete/internal/node"
 	"mete/internal/resolve"
 	"mete/internal/source"
+	"mete/internal/status"
 )
 
 // loneAgent is an agent that is stepped by hand. Its vault is like nginx, with the file "a", and the marker ".done", which is not listed.
@@ -59,7 +60,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 	host, err := mesh.NewHost(peer.Network)
 	must(err)
 	a := &agent{host: host, notifier: newNotifier(host), stopHold: func() {}, stopSync: func() {}}
-	a.Config = Config{Room: new(Room), Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
+	a.Config = Config{Room: new(Room), Status: new(status.Reporter), Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: Keep{Count: 2}, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
 		Load: func(context.Context) (node.Config, resolve.Terms, error) {
 			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
 		}}

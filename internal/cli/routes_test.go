@@ -75,7 +75,11 @@ func TestATableHoldsForEveryCommandThatTakesItsDataset(t *testing.T) {
 func TestAnEmptyListUnderACommandBeatsAGeneralOne(t *testing.T) {
 	t.Parallel()
 	for _, flag := range listSettings {
-		flags, refusal := flagsFor(t, "get s3://b/ref/", flag+" = ['a:1']\n[get]\n"+flag+" = []")
+		command := "get"
+		if flag == "local" {
+			command = "agent"
+		}
+		flags, refusal := flagsFor(t, command+" s3://b/ref/", flag+" = ['a:1']\n["+command+"]\n"+flag+" = []")
 		if refusal != "" || flags.Lookup(flag).Value.String() != "[]" {
 			t.Errorf("--%s is not empty %s", flag, refusal)
 		}
