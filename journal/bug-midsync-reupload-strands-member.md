@@ -21,7 +21,7 @@ Any node's now does. And a finished `get` left if its own read met yet another u
 The first form moved any lingering node. A model tester showed that the last member then left the only job that could be finished, and
 stranded a paused follower or a slow member (late-follower-strands-paused-one). So a node first calls the others, and moves only if k − f are running.
 
-**Still open** if fewer are. Only a read can show that the bytes are the same, and those that are left may not read so much.
+**A limit remains** if fewer are. Only a read can show that the bytes are the same, and those that are left may not read so much.
 `TestALateFollowerDrawsNobodyToAJobThatTooFewCouldRead` marks that. An unfinished `get` whose own read meets an upload still stops, and says to run it again
 (reupload-stops-unfinished-get; `TestAGetFinishesThoughItsOwnReadMeetsTheSameBytesUploadedAgain` is expected to fail).
 With no roster that can now also befall a node that was paused while its holders moved on, which finished before this fix. A model tester saw it in both of two runs.

@@ -7,7 +7,7 @@ changed, a peer read all 100 of its chunks again.
 
 **Cause.** Outside AWS the [time of writing](time-of-writing.md) is part of an object's version. So a mirror's time looks like an overwrite.
 
-**Still open.** The record [now names the endpoint](bug-other-endpoint-keeps-old-bytes.md), but that does not help. One gateway may have
+**A limit.** The record [now names the endpoint](bug-other-endpoint-keeps-old-bytes.md), but that does not help. One gateway may have
 two names. If its file was overwritten, the second name shows the old ETag and a new time, just as a sound mirror does. Only a read of
 every byte tells them apart. For the same reason peers on two such buckets cannot share a job (mirrored-buckets-split-fleet).
 

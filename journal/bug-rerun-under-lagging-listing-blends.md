@@ -16,10 +16,11 @@ We first meant to save the served time with the pieces. That would mend one peer
 starts after the overwrite has saved nothing, and blended its reads with the others'.
 
 **Costs.** Up to 16 more `HEAD`s for each look at such a tree, and one for each such object where the store lists other times by habit.
-A small object outside the sample stops the sync for as long as it alone is listed with another time than it is served with.
-That is the open bug unsampled-time-is-refused, which `TestOneSmallObjectMayBeListedWithAnotherTime` shows.
-Its reader sees just what it would after an overwrite under a lagging listing, when other peers may hold the old bytes. Only a `HEAD` for every
-object from every peer would tell the two apart, and we have not built that.
+
+**A small object outside the sample** used to stop the sync for as long as it alone was listed with another time than it is served with (unsampled-time-is-refused).
+Its reader sees just what it would after an overwrite under a lagging listing, when other peers may hold the old bytes. So it cannot simply go on.
+A `HEAD` for every object in every look would mend that, at a cost to every sound store. [Instead](real-clouds.md#a-description-that-was-wrong), a peer asks about them all only once it has
+a reason, and moves to the job that has the served time. `TestOneSmallObjectMayBeListedWithAnotherTime` covers `get` and agents, alone and in a fleet.
 
 **Tests,** in internal/fleettest: `TestARerunUnderALaggingListingKeepsNoOldPieces`, `TestALateMemberUnderALaggingListingTakesNoOldPieces`
 and `TestALaggingListingDoesNotExcuseAFirstRead` fail without the fix. `TestAStoreThatListsOtherTimesNeedsNoSums` guards the sound store.

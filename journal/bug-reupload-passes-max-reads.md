@@ -8,7 +8,7 @@
 **Cause.** The fix of [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md) makes each
 upload a new version, which has its own count.
 
-**Fix.** Open. One count for all uploads was tried, and stopped an agent at the second. A peer cannot know before it reads
+**A limit.** One count for all uploads was tried, and stopped an agent at the second. A peer cannot know before it reads
 whether the upload has other bytes. If it has, it is a new release, and must get its reads however many the last one took. So a fresh count
 is refused in both cases or in neither.
 

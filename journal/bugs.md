@@ -589,7 +589,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [midread-upload-strands-host](bug-midread-upload-strands-host.md): A staged host waited for a file that had already come
 - [midseal-overwrite-mixes-releases](bug-midseal-overwrite-mixes-releases.md): An overwrite behind a gateway in mid-seal mixed two releases
 - [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
-- [midsync-reupload-strands-member](bug-midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (open, at least in part)
+- [midsync-reupload-strands-member](bug-midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (a limit remains)
 - [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
 - [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
@@ -631,7 +631,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [one-stale-node-fails-fleet](bug-one-stale-node-fails-fleet.md): One node with a stale cache failed every follower and holder at the next stall
 - [open-pattern-refuses-uri](bug-open-pattern-refuses-uri.md): A pattern such as `*worker*` no longer admitted a certificate by its URI
 - [other-endpoint-keeps-old-bytes](bug-other-endpoint-keeps-old-bytes.md): After a change of S3 endpoint, a peer kept the bytes of the last
-- [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (open, at least in part)
+- [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (a limit remains)
 - [other-zone-refuses-sound-mirror](bug-other-zone-refuses-sound-mirror.md): A folder in another time zone made a sound mirror seem to lag
 - [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
 - [outvoted-read-fails-next-job](bug-outvoted-read-fails-next-job.md): Outvoted reads passed for confirmed in the next job
@@ -683,7 +683,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
 - [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
 - [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off
-- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions (open, at least in part)
+- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
@@ -696,7 +696,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
 - [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish (a limit remains)
 - [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
-- [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
+- [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (a limit remains)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
 - [reused-inodes-doom-users-folder](bug-reused-inodes-doom-users-folder.md): With no times of birth, reused inode numbers made a user's folder pass for the copy
 - [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
@@ -782,7 +782,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
 - [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
-- [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (open, at least in part)
+- [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (a limit remains)
 - [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
 - [unjudged-guess-keeps-old-bytes](bug-unjudged-guess-keeps-old-bytes.md): The direct rule published the last release's bytes, which it had taken on a guess
 - [unlisted-folder-stays-closed](bug-unlisted-folder-stays-closed.md): With `--files-from-checksums`, a folder that the source had closed never opened again

@@ -77,4 +77,4 @@ Not run: AWS itself, or 800 real peers.
 - `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
 - Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
 - Where parts give only the checksum rule, declaring liars in mid-sync still drops what the crash rule had saved, since a peer would have to sign it.
-- A peer whose `HEAD`s also give wrong sizes still makes another job. It says so, with both jobs' descriptions, and waits as it would for any peers with other flags.
+- A peer whose `HEAD`s also give wrong sizes makes another job (wrong-part-sizes-split-fleet). It now [asks again](real-clouds.md#a-description-that-was-wrong) while it waits, and joins its fleet once the store answers rightly.

@@ -76,3 +76,21 @@ An object of over 8 MiB is still checked by its CRC, since one core takes an MD5
 
 ## Listings
 A prefix with no keys is an empty tree under `--allow-empty` (emptied-bucket-is-refused). An empty page's `NextMarker` is followed, once for each marker (empty-page-ends-listing).
+
+## A description that was wrong
+Two open bugs had one cause: a job rested on something that the source had sampled or remembered, and nothing asked again. One was a small object that is listed with another time than it is served with
+(unsampled-time-is-refused). The other was a wrong answer about an upload's parts (wrong-part-sizes-split-fleet).
+
+**Rule.** A peer whose read contradicts its job, or that has waited beside another job, has the source ask about all of that afresh (`Traits.Reconsider`). The gaps double, so liars can prompt few rounds.
+If the answer differs, a `get` moves to the job that it makes, and an agent looks again. That is a new job, so no piece of the object is carried over on trust.
+The finding lasts only as long as the process, so each new `get` on such a store finds it again.
+
+## What stays, as limits
+I looked for a sound rule for each of these, and found none. Each is now listed as a limit, with its reason.
+
+| Limit | Why no rule is sound |
+|---|---|
+| mirrored-buckets-split-fleet, other-s3-mirror-rebuys-copy | A mirror with its own times shows just what an overwritten gateway under a second name does. An MD5 in the ETag does not help: the old copy matches it, and that is the very thing in doubt |
+| reupload-passes-max-reads, midsync-reupload-strands-member | The upload may have other bytes. It must then get its own reads, and cannot be served from old copies |
+| reupload-stops-unfinished-get | The rule above could move such a `get` on. But it would move on after a real overwrite too, where the manual promises a stop, and each move has a fresh count. A publisher that kept uploading would run up the bill without bound |
+| unconfirmed-reads-are-rebought | After an overwrite and a rollback, a later run gets the same answers as if nothing had happened |

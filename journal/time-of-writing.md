@@ -23,7 +23,7 @@ A record of dea0d410 has no such time. Its mtime stands in, [unless that is the 
 **It replaced** the comparison of shares, its count of reads, two notes of times, and the refusal of unsummed objects.
 
 **Costs.** A file in a list takes 112 bytes, not 104. A fleet that moves to another bucket reads it again. And
-**mirrored-buckets-split-fleet** is a new, open bug: with no manifest, peers on buckets that have their own times get
+**mirrored-buckets-split-fleet** is a new limit: with no manifest, peers on buckets that have their own times get
 different jobs, wait, and say why. dea0d410 let them work together. We took that over a silent wrong copy.
 `TestMirroredBucketsWithTheirOwnTimesShareAJob` is expected to fail, and shows that checksums help.
 

@@ -53,15 +53,26 @@ func TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
 }
 
 func TestOneSmallObjectMayBeListedWithAnotherTime(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		s, data := newSite(f, asS3), Chunks(1, "a")
-		s.put("a", data)
-		for n := range 20 {
-			s.put(fmt.Sprint("larger", n), Chunks(2, fmt.Sprint(n)))
+	t.Parallel()
+	for _, command := range []string{"get", "agent"} {
+		for _, peers := range []int{1, 5} {
+			t.Run(fmt.Sprint(command, peers), func(t *testing.T) {
+				Run(t, peers, func(f *Fleet) {
+					s, data := newSite(f, asS3), Chunks(1, "a")
+					s.put("a", data)
+					for n := range 20 {
+						s.put(fmt.Sprint("larger", n), Chunks(20, fmt.Sprint(n)))
+					}
+					s.serveLater(data)
+					if s.startAll(command, "--skip-weak-checksums"); command == "get" {
+						f.Peers.AwaitDone()
+					} else {
+						f.Peers.AwaitCurrent()
+					}
+				})
+			})
 		}
-		s.serveLater(data)
-		knownbug.Expect(f.T, "unsampled-time-is-refused", refusalOf(s.start(f.Peers[0], "get", "--skip-weak-checksums"), "written again"))
-	})
+	}
 }
 
 func TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads(t *testing.T) {

@@ -76,14 +76,7 @@ func TestAPeerThatWasOnceGivenWrongPartSizesJoinsItsFleet(t *testing.T) {
 		b.start(f.Peers, "get")
 		misled.Await(`"mismatch"`)
 		mended.Store(true)
-		var broken error
-		if !Until(func() bool { return misled.Count(DoneEvent) > 0 }) {
-			broken = errors.New("it keeps a job of its own")
-			misled.Stop()
-			b.start(Peers{misled}, "get")
-			misled.AwaitDone()
-		}
-		knownbug.Expect(f, "wrong-part-sizes-split-fleet", broken)
+		misled.AwaitDone()
 	})
 }
 

@@ -44,6 +44,13 @@ var notBugs = map[string]kind{
 	"liars-move-in-mid-night":           assumption("A3"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
 
+	"mirrored-buckets-split-fleet":    limit,
+	"other-s3-mirror-rebuys-copy":     limit,
+	"reupload-passes-max-reads":       limit,
+	"reupload-stops-unfinished-get":   limit,
+	"midsync-reupload-strands-member": limit,
+	"unconfirmed-reads-are-rebought":  limit,
+
 	"wiped-after-done-strands":          limit,
 	"old-farewells-strand-peer":         limit,
 	"release-forgets-holder":            limit,

@@ -17,7 +17,7 @@ import (
 // another job than the peers that stay for it. They join it, and the fleet reads those objects again.
 
 // ErrRewritten ends a Run that follows the vault, as ErrResealed does.
-var ErrRewritten = errors.New("some objects were written again under their ETags; joining the peers that have seen that")
+var ErrRewritten = errors.New("some objects were written again under their ETags, or are now described otherwise; joining the peers that have seen that")
 
 // awaitRewrite returns what rewritten finds, once n may move to that, or nil when ctx ends.
 // Each other version that n meets prompts a look, which is followed up since a listing may lag. Both kinds of gap double, so liars can prompt only a few looks.
@@ -47,10 +47,13 @@ func (r *Runner) rewritten(ctx context.Context, j *job.Job) *resolve.Listing {
 	if !slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Timed }) {
 		return nil
 	}
-	alike := func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) }
 	l, err := r.Look(ctx)
-	if err != nil || l.Seal != nil || !slices.EqualFunc(l.Files, r.Listing.Files, alike) || slices.EqualFunc(l.Files, r.Listing.Files, dataset.File.Same) {
+	if err != nil || l.Seal != nil || !r.hasSameETags(l) || slices.EqualFunc(l.Files, r.Listing.Files, dataset.File.Same) {
 		return nil
 	}
 	return &l
+}
+
+func (r *Runner) hasSameETags(l resolve.Listing) bool {
+	return slices.EqualFunc(l.Files, r.Listing.Files, func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) })
 }

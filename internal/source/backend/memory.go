@@ -76,6 +76,13 @@ func (m *Memory) Describe(ctx context.Context, files []dataset.File, entries map
 	return len(unknown) > 0, err
 }
 
+// ForgetHeads has the next Describe ask about every file.
+func (m *Memory) ForgetHeads() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heads = nil
+}
+
 // Swap notes the pages of a new listing, and reports whether the last had the same.
 func (m *Memory) Swap(pages []Page) (same bool) {
 	m.mu.Lock()

@@ -57,7 +57,8 @@ type Bucket struct {
 	memory      backend.Memory
 	sharedETags atomic.Pointer[map[string]bool] // those that the last listing gave to objects of different sizes
 	pattern     atomic.Pointer[pattern]
-	servedTimes sync.Map // with which each of a tree's objects was first served, by its listed time and name
+	servedTimes sync.Map               // with which each of a tree's objects was first served, by its listed time and name
+	otherTime   atomic.Pointer[string] // the name of an object that was found to be listed with another time than it is served with
 	archived    objects.Archived
 	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
 	lastUploads atomic.Pointer[map[dataset.File]backend.Upload]
@@ -141,7 +142,8 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Object: "/" + s.key, Endpoint: s.endpoint, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Object: "/" + s.key, Endpoint: s.endpoint, Protected: s.protected, ClockAhead: s.clock.Ahead(),
+		Unreadable: s.unreadable, Reconsider: s.reconsider, Uploads: s.uploads}
 }
 
 func (s *Bucket) List(ctx context.Context) (backend.Listing, error) {

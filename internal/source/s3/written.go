@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *Bucket) differs(f dataset.File, served int64) bool {
 }
 
 // askTimes gives the served time of writing to the files that are known only from the listing. It asks about
-// the largest, and about the rest only if one of those has another time than is listed.
+// the largest and any that reconsider has found, and about the rest only if one of those has another time than is listed.
 func (s *Bucket) askTimes(ctx context.Context, files []dataset.File, described map[string]dataset.Hash) (heads int, err error) {
 	doubted := func(n int) bool {
 		_, known := described[files[n].Name]
@@ -65,6 +66,11 @@ func (s *Bucket) askTimes(ctx context.Context, files []dataset.File, described m
 		}
 	}
 	sample := largest.All()
+	if name := s.otherTime.Load(); name != nil {
+		if n := slices.IndexFunc(files, func(f dataset.File) bool { return f.Name == *name }); n >= 0 && doubted(n) && !slices.Contains(sample[:min(len(sample), timeSamples)], n) {
+			sample = slices.Insert(sample, 0, n)
+		}
+	}
 	err = backend.AskEach(ctx, len(sample), func(i int) bool { return i < timeSamples }, func(ctx context.Context, i int) error { return ask(ctx, sample[i]) })
 	if err == nil && differed.Load() && len(sample) > timeSamples {
 		err = backend.AskEach(ctx, len(files), doubted, ask)
