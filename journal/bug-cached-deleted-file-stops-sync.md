@@ -1,4 +1,4 @@
-# A cache that still had a removed file stopped the sync (open in part)
+# A cache that still had a removed file stopped the sync
 
 **Found by** a model tester, on the sources. Release dea0d410 does not have it.
 
@@ -10,7 +10,10 @@
 
 **Cost.** If the list really is cut, a cache may fetch one hidden file whole at each look.
 
-**Left.** The refusal lasts until the cache lets go if that cannot be bypassed, or under `--files-from-checksums`, which lists nothing.
-Such a file looks just like a hidden one. The error names the way on.
+**Under `--files-from-checksums`** no listing has shown that the server takes the query, and one that does not may answer 404 for any file.
+So the dropped file counts as gone only if a file of the release is found with the query. Both requests are made only on the way to a refusal.
 
-**Test.** `TestAFileThatOnlyACacheStillServesIsGone` in internal/fleettest. `TestAFileMayLeaveItsManifestWhileACacheServesIt` is expected to fail.
+**A stated limit.** If the cache cannot be bypassed, the refusal lasts until it lets go. Such a file looks just like one that a cut list has lost.
+
+**Tests.** `TestAFileThatOnlyACacheStillServesIsGone`, `TestAFileMayLeaveItsManifestWhileACacheServesIt` and
+`TestAServerThatMindsQueriesLetsNoCutListDropAFile` in internal/fleettest.

@@ -7,11 +7,11 @@
 
 **Cause.** `findMarker` looks only for what the link leads to, since that may still be on its way.
 
-**Still open.** A link that names a release looks just like one whose target is not uploaded yet, and to accept the second
+**A stated limit.** A link that names a release looks just like one whose target is not uploaded yet, and to accept the second
 would publish half an upload. The error and the upgrade notes say that the link must lead to something. A plain file works.
 
 We weighed counting a dangling link that is the newest thing in its tree. But `rsync` makes `READY -> sub/DONE` before it sends
 what is in `sub/`, and if it pauses there, the tree is just what a finished `ln -s` leaves. The manual of dea0d410 calls a marker
 a file, and shows no link that dangles.
 
-**Test.** `TestALinkToNothingMayBeTheMarker` in internal/fleettest shows it.
+**Test.** `TestALinkToNothingIsNoMarker` in internal/fleettest.

@@ -1,4 +1,4 @@
-# Under `--ignore-etags`, a cut list of checksums removed hidden files (open in part)
+# Under `--ignore-etags`, a cut list of checksums removed hidden files
 
 **Found by** a model tester, on the sources. Release dea0d410 has it too.
 
@@ -9,8 +9,8 @@
 **Fix.** Unless its index is nginx's JSON, such a server may now hide any name, so each file that leaves the list is asked for.
 The first fix lacked that exception, and a model tester found plain deletions refused (ignored-etags-refuse-deletion).
 
-**Cost.** Under that flag, nginx with an HTML index is treated as Apache is. A release that removes a file is refused while a cache serves that file, or if unknown names
-are denied or redirected. The `Server` header cannot tell the two apart, as nginx may be the balancer in front of Apache.
+**Cost, since mended.** Under that flag nginx with an HTML index is treated as Apache is, so a deletion was refused if unknown names were denied
+or redirected. But that flag needs a hash for every file, so a file that has left the index has left the list too. An answer that any unknown
+name gets now counts as "gone" there, as it does under `--files-from-checksums`. A file that is still served stops the sync, as before.
 
-**Test.** `TestACutListDropsNoHiddenFileWhenETagsAreIgnored` in internal/fleettest.
-The cost is listed as ignored-etags-refuse-deletion, and `TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames` is expected to fail.
+**Tests.** `TestACutListDropsNoHiddenFileWhenETagsAreIgnored` and `TestAFileMayLeaveWhateverTheServerAnswersForUnknownNames` in internal/fleettest.

@@ -9,7 +9,9 @@ exited with 0, and the folder was gone from the copy. With no seal, `get` stoppe
 
 **Fix.** Peers ask, unless the seal records that it was made with `--skip-denied-links`. That is a new optional field of the seal's index, which older releases ignore.
 
-**Cost.** A peer that missed the one seal with that flag stops at the next, until it is given `--skip-unfit-seal` (missed-seal-refuses-closed-folder, found by a model tester).
-We do not carry the flag over to later seals, since one use would then turn the guard off for good.
+**Cost, since mended.** A peer that missed the one seal with that flag stopped at the next (missed-seal-refuses-closed-folder, found by a model tester).
+We had feared that to carry the flag over would turn the guard off for good. It does not, if only a seal that has passed the same check against
+its predecessor carries it: the publisher then asks at every step. A seal that is made without the last one lacks the flag, and peers ask again.
+`TestAPeerMayMissTheSealThatLeftOutADeniedFolder` has both halves.
 
 **Test.** `TestASealOfAListingDropsDeniedFilesOnlyIfItsPublisherSaysSo` in internal/fleettest.

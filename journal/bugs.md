@@ -437,7 +437,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
 - [broken-call-delays-exit](bug-broken-call-delays-exit.md): A call that broke just before `done` kept the last peer for ten minutes
 - [broken-links-fill-memory](bug-broken-links-fill-memory.md): An endless listing of broken links took a peer over 256 MiB
-- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync (open, at least in part)
+- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync (a safe stop remains)
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
 - [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
 - [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
@@ -454,7 +454,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
 - [cut-ssh-fails-finished-host](bug-cut-ssh-fails-finished-host.md): A cut connection failed a host that had finished
 - [damaged-journal-confirms-read](bug-damaged-journal-confirms-read.md): A damaged journal made an unconfirmed read pass for confirmed
-- [dangling-marker-link-refused](bug-dangling-marker-link-refused.md): A marker that is a link to nothing is not seen (open, at least in part)
+- [dangling-marker-link-refused](bug-dangling-marker-link-refused.md): A marker that is a link to nothing is not seen (a safe stop remains)
 - [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
@@ -539,14 +539,14 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
 - [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
-- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files (open, at least in part)
+- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
 - [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
 - [kept-beginning-passes-for-second-read](bug-kept-beginning-passes-for-second-read.md): One damaged read passed for two
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
-- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
+- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
 - [lapsed-machine-acts-on](bug-lapsed-machine-acts-on.md): A machine that had lost a shared output still said done, wrote and pruned
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
 - [late-call-outlasts-claim](bug-late-call-outlasts-claim.md): On a shared disk, a call that is under way can outlast its claim
@@ -571,7 +571,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
-- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder (open, at least in part)
+- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
 - [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
 - [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
@@ -590,7 +590,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [midseal-overwrite-mixes-releases](bug-midseal-overwrite-mixes-releases.md): An overwrite behind a gateway in mid-seal mixed two releases
 - [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
 - [midsync-reupload-strands-member](bug-midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (a limit remains)
-- [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
+- [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (a safe stop remains)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
 - [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
 - [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
@@ -742,7 +742,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (a limit remains)
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
-- [sound-releases-are-refused](bug-sound-releases-are-refused.md): Seven sound releases are refused (open)
+- [sound-releases-are-refused](bug-sound-releases-are-refused.md): Seven sound releases are refused (a safe stop remains)
 - [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
 - [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
 - [spot-checks-strand-capped-peer](bug-spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling (open, at least in part)
@@ -789,7 +789,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
 - [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
 - [unreachable-name-is-dropped](bug-unreachable-name-is-dropped.md): A name that a mount listed but could not look up was deleted from the copy
-- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked (open, at least in part)
+- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
 - [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
 - [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again

@@ -45,6 +45,8 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	if err != nil {
 		return nil // nothing says what the last release had
 	}
+	// A peer may have missed the seal that left out denied files. It need not ask about them while every seal since has passed this check.
+	s.followsSkip = last.SkipsDenied
 	err = source.Retry(ctx, s.retrying, func() error { return source.CheckNotDenied(ctx, s.source, l.Files, l.Hides, last.Dropped(l.Files)) })
 	if source.Fatal(err) {
 		return fmt.Errorf("%w; to leave such files out of the seal, add --skip-denied-links", err)

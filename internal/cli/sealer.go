@@ -34,12 +34,13 @@ type sealer struct {
 	readTwice              twiceFlag
 	allow                  []string
 
-	source  source.Source // nil with no URL
-	folder  *seal.Folder  // nil with no --from
-	doubted int           // files that --reuse would have spared, with --trust-mtime
-	log     *slog.Logger
-	read    atomic.Int64   // bytes
-	reader  *source.Reader // of source
+	source      source.Source // nil with no URL
+	folder      *seal.Folder  // nil with no --from
+	followsSkip bool          // see checkListing
+	doubted     int           // files that --reuse would have spared, with --trust-mtime
+	log         *slog.Logger
+	read        atomic.Int64   // bytes
+	reader      *source.Reader // of source
 	// etagsAreSums says that the last presumed sum that the vault was asked about was right.
 	etagsAreSums atomic.Bool
 }
@@ -57,7 +58,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err != nil {
 		return err
 	}
-	subject.SkipsDenied = s.skipDenied
+	subject.SkipsDenied = s.skipDenied || s.followsSkip
 	if err := s.checkMounts(listing, &subject); err != nil {
 		return err
 	}

@@ -16,12 +16,13 @@ type Kind string
 
 // The guards. kinds says what each one protects.
 const (
-	Deletions  Kind = "deletions"
-	Unmounted  Kind = "unmounted"
-	WebPage    Kind = "web-page"
-	Mirror     Kind = "mirror"
-	HangUp     Kind = "hang-up"
-	OldPointer Kind = "old-pointer"
+	Deletions    Kind = "deletions"
+	Unmounted    Kind = "unmounted"
+	WebPage      Kind = "web-page"
+	Mirror       Kind = "mirror"
+	OutwardLinks Kind = "outward-links"
+	HangUp       Kind = "hang-up"
+	OldPointer   Kind = "old-pointer"
 )
 
 type description struct {
@@ -36,6 +37,7 @@ var kinds = []description{
 	{Unmounted, "if those files are gone for good", "drop the files of a disk that is no longer mounted, or that a link no longer leads to"},
 	{WebPage, "if that is the data", "copy a file that looks like a maintenance page"},
 	{Mirror, "if no mirror or cache is ever behind the index", "copy files that have no hash from a mirror that may be behind"},
+	{OutwardLinks, "if the seal was made with --copy-unsafe-links", "follow a link out of a path's tree to a file that the manifest names"},
 	{HangUp, "if the server is meant to hang up on this name", "count it as a denial when a web server hangs up on a name that starts with a dot"},
 	{OldPointer, "if the repository was restored from a backup", "let an agent follow, once, a repository's pointer that is older than one it has seen"},
 }

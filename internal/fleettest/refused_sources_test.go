@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"os"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // refusalOf waits for a get to end. It must either finish, or fail with this message, which is then returned.
@@ -18,13 +16,16 @@ func refusalOf(run *Process, message string) error {
 	return errors.New(message)
 }
 
-func TestALinkToNothingMayBeTheMarker(t *testing.T) {
+// rsync makes a link before it sends what the link leads to, so a link to nothing may be half an upload.
+func TestALinkToNothingIsNoMarker(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s := newSite(f, asPath)
 		s.put("a", Chunks(2, "a"))
 		f.Must(os.Symlink("release-42", s.path("READY")))
-		run := s.start(f.Peers[0], "get", "--marker", "READY", "--trust-mtime")
-		knownbug.Expect(f.T, "dangling-marker-link-refused", refusalOf(run, "lacks its marker"))
+		s.start(f.Peers[0], "get", "--marker", "READY", "--trust-mtime")
+		f.Peers[0].AwaitFailure("lacks its marker.*a link counts only once")
+		f.Must(os.Mkdir(s.path("release-42"), 0o755))
+		s.start(f.Peers[0], "get", "--marker", "READY", "--trust-mtime").AwaitExit(0)
 	})
 }
 

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 // listSums writes a list of checksums for some of the site's files, and returns its path.
@@ -212,6 +210,19 @@ func TestAPeerMayMissTheSealThatLeftOutADeniedFolder(t *testing.T) {
 		seal := []string{"seal", "http://" + VaultHost + "/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize)}
 		f.Mete(append(seal, "--skip-denied-links")...)
 		f.Mete(seal...)
-		knownbug.Expect(f.T, "missed-seal-refuses-closed-folder", refusalOf(s.start(p, "get"), "may be denied"))
+		s.start(p, "get").AwaitExit(0)
+
+		s.denies.Store(false) // the guard is not off for good, whether or not the publisher has the last seal
+		f.Mete(seal...)
+		s.start(p, "get").AwaitExit(0)
+		s.denies.Store(true)
+		run := f.start("operator", seal)
+		run.AwaitExit(1)
+		run.Await("may be denied")
+		f.Must(os.Remove(s.path(".mete.seal")))
+		whole := f.Vault.Sum()
+		f.Mete(seal...)
+		s.start(p, "get")
+		refuses(p, "may be denied", whole)
 	})
 }

@@ -97,14 +97,19 @@ func tails(where string) (all []string) {
 	return all
 }
 
-// lineFor returns the name under which a list has the single file at a path, or "". Failing the file's own name
-// and the endings of its path, any path to that name will do if there is only one. A wrong choice fails the hash.
-func lineFor(sums map[string]dataset.Checksum, where string) (found string) {
+// lineFor returns the name under which a list has the single file at a path, or "". That is its path from the list's own folder,
+// if the list lies above it in the vault. Failing that it is the longest ending of its path, or else the only path to its name.
+// A wrong choice fails the hash.
+func lineFor(sums map[string]dataset.Checksum, where, list string) (found string) {
 	_, file := path.Split(where)
 	if file == "" {
 		return ""
 	}
-	for _, name := range append([]string{file}, tails(where)...) {
+	names := tails(where)
+	if folder, _ := path.Split(list); folder != "" && strings.HasPrefix(where, folder) {
+		names = slices.Insert(names, 0, where[len(folder):])
+	}
+	for _, name := range names {
 		if sums[name].Known() {
 			return name
 		}
@@ -123,7 +128,7 @@ func lineFor(sums map[string]dataset.Checksum, where string) (found string) {
 // forTree returns the checksums by their names in a tree. They are cut down to one of the list's folders
 // if the vault's URL ends in that folder, the tree has no subfolder of that name, and it has some file of that folder.
 func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.File) map[string]dataset.Checksum {
-	if !m.hasChecksums() || fileIn(m.Vault) != "" {
+	if !m.hasChecksums() || m.ChecksumsAreWhole || fileIn(m.Vault) != "" { // a whole list has made the tree, so its names are the tree's
 		return sums
 	}
 	for _, folder := range tails(source.PathIn(m.Vault)) {

@@ -15,6 +15,8 @@ type Last struct {
 	Unchanged func(was, is Entry) bool
 	// Whole is as in Fit. The hashes are then of the publisher's own files.
 	Whole bool
+	// SkipsDenied is as in Subject.
+	SkipsDenied bool
 
 	format    uint32
 	pieceSize int
@@ -34,7 +36,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
 	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
 		at, decode, weigh = t.index.Records, importRecords, jsonWeight

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source/backend"
+	"mete/internal/source/web"
 )
 
 // Unlisted asks the vault for those names that a tree's files lack, since a listing
@@ -19,9 +21,11 @@ func Unlisted(ctx context.Context, s Source, files []dataset.File, names []strin
 }
 
 // IfServed is Unlisted for names that the vault may rightly withhold, as it does if it follows no links. A name
-// also counts as missing if the vault answers with its fallback page or, with skipDenied, denies it.
+// also counts as missing if the vault answers with its fallback page or, with skipDenied, denies it or redirects it to a web page.
 func IfServed(ctx context.Context, s Source, files []dataset.File, names []string, skipDenied bool) (all []dataset.File, missing []string, err error) {
-	all, missing, err = unlisted(ctx, s, files, names, func(err error) bool { return Absent(err) || skipDenied && Denied(err) })
+	all, missing, err = unlisted(ctx, s, files, names, func(err error) bool {
+		return Absent(err) || skipDenied && (Denied(err) || errors.Is(err, web.ErrDiverted))
+	})
 	if err != nil || len(missing) == len(names) {
 		return all, missing, err
 	}

@@ -27,6 +27,8 @@ type Options struct {
 	IgnoreETags bool
 	// HangUpsDeny lets a web server deny a name with a dot by hanging up. It is for an operator who would go on without what is denied.
 	HangUpsDeny bool
+	// OutwardLinks lets a path follow a link out of its tree, for a file that a manifest names.
+	OutwardLinks bool
 	// NoLiars says that no hash is needed against forgery, so none is worth a request for each small file.
 	NoLiars bool
 	// SumsWaived says that no bytes will be checked against an MD5 in an ETag.

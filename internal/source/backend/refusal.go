@@ -34,7 +34,7 @@ func Refused(resp *http.Response) *Refusal {
 		r.Fatal = ErrProxyDenied
 	case http.StatusUnauthorized, http.StatusForbidden:
 		r.Fatal = fmt.Errorf("%w; check this peer's credentials", ErrDenied)
-	case http.StatusNotFound, http.StatusGone:
+	case http.StatusNotFound, http.StatusGone, http.StatusMultipleChoices: // Apache's CheckSpelling offers like names
 		r.Fatal = fmt.Errorf(`%w; check the URL (a folder's must end in "/")`, ErrNotFound)
 	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
 		r.Fatal = fmt.Errorf("%w; run again to sync the new version", ErrChanged)

@@ -164,17 +164,18 @@ func (s *Server) getFresh(ctx context.Context, folder *url.URL) (index, *http.Re
 	}
 }
 
-// askAbout sends a HEAD. If pastCaches is set and the server allows, it goes by the rule of readEntries.
-func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, pastCaches bool) (*http.Response, error) {
-	if pastCaches && s.tree && !s.options.TrustCache && s.memory.Last() == nil && !s.caches.takesQuery.Load() {
+// askAbout sends a HEAD. If o.PastCaches is set and the server allows, it goes by the rule of readEntries.
+func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, o backend.StatOptions) (*http.Response, error) {
+	if o.OnlyPastCaches && s.tree && !s.options.TrustCache {
+		return s.askFresh(ctx, u, header)
+	} else if o.PastCaches && s.tree && !s.options.TrustCache && s.memory.Last() == nil && !s.caches.takesQuery.Load() {
 		return s.askUnlisted(ctx, u, header)
-	} else if !pastCaches || !s.caches.takesQuery.Load() {
+	} else if !o.PastCaches || !s.caches.takesQuery.Load() {
 		return s.do(ctx, http.MethodHead, u, header)
 	}
-	resp, refusal := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
+	resp, refusal := s.askFresh(ctx, u, header.Clone())
 	switch refusal = s.judgeQuery(ctx, u, refusal); {
 	case refusal == nil:
-		forgetFresh(ctx, resp)
 		return resp, nil
 	case backend.Absent(refusal):
 		return nil, fmt.Errorf("%w; or %s", refusal, TrustCacheAdvice)
@@ -193,6 +194,15 @@ func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, p
 	return resp, err
 }
 
+// askFresh sends a HEAD with the parameter.
+func (s *Server) askFresh(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
+	resp, err := s.do(ctx, http.MethodHead, withFresh(u), header)
+	if err == nil {
+		forgetFresh(ctx, resp)
+	}
+	return resp, err
+}
+
 // askUnlisted is askAbout for a tree that is never listed, so that nothing has shown whether its server takes the parameter.
 // The plain name's answer counts, unless it may be a cache's and the server answers the parameter too.
 func (s *Server) askUnlisted(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
@@ -201,9 +211,8 @@ func (s *Server) askUnlisted(ctx context.Context, u *url.URL, header http.Header
 		return plain, err
 	}
 	plain.Body.Close()
-	switch fresh, err := backend.FollowUp(ctx, func() (*http.Response, error) { return s.do(ctx, http.MethodHead, withFresh(u), header) }); {
+	switch fresh, err := backend.FollowUp(ctx, func() (*http.Response, error) { return s.askFresh(ctx, u, header) }); {
 	case err == nil:
-		forgetFresh(ctx, fresh)
 		return fresh, nil
 	case backend.Absent(err) || errors.Is(err, ErrQueryFails):
 		return nil, err

@@ -86,10 +86,13 @@ func (s *Server) checkNoFallback(ctx context.Context, f dataset.File) error {
 	return err
 }
 
+// ErrDiverted is for a name that leads to a login or an error page, and not to a file.
+var ErrDiverted = fmt.Errorf("%w: it redirects to the web page", backend.ErrUnsupported)
+
 // head fills in the object, size, version and checksum of f, and returns the answer that they came from.
 func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, *http.Response, error) {
 	u := s.locate(f)
-	resp, err := s.askAbout(ctx, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}}, o.PastCaches)
+	resp, err := s.askAbout(ctx, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}}, o)
 	if err != nil {
 		return f, nil, naming(u, err)
 	}
@@ -127,7 +130,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	case strings.HasSuffix(resp.Request.URL.Path, "/"), resp.Request.URL.Path == "" && !rest.StrongETag(f.Version):
 		err = backend.ErrFolder
 	case s.options.Canonical == "" && divertedToPage(u, resp):
-		err = fmt.Errorf("%w: it redirects to the web page %s, as for a login; check this peer's credentials, or if that page is the data, see --canonical", backend.ErrUnsupported, resp.Request.URL.Path)
+		err = fmt.Errorf("%w %s, as for a login; check this peer's credentials, or if that page is the data, see --canonical", ErrDiverted, resp.Request.URL.Path)
 	case !rest.StrongETag(f.Version) && justWritten(resp.Header):
 		err = errors.New("it was written a moment ago, and has no strong ETag yet")
 	case !rest.StrongETag(f.Version):
@@ -174,7 +177,7 @@ func (s *Server) confirmEmpty(ctx context.Context, f dataset.File) error {
 		}
 		return resp.Body, nil
 	}, func() (int64, error) {
-		resp, err := s.askAbout(ctx, s.locate(f), http.Header{}, false)
+		resp, err := s.askAbout(ctx, s.locate(f), http.Header{}, backend.StatOptions{})
 		if err != nil {
 			return 0, err
 		}
