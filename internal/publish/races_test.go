@@ -1,0 +1,233 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"mete/internal/disk"
+	"mete/internal/disk/memfs"
+	"mete/internal/repo"
+	"mete/internal/repo/storage"
+	"mete/internal/testsize"
+)
+
+// A command is one run of mete.
+type command func(context.Context, *Repository) error
+
+func publishing(o Options) command {
+	return func(ctx context.Context, r *Repository) error { _, err := r.Publish(ctx, o); return err }
+}
+
+func forgetting(name string) command {
+	return func(ctx context.Context, r *Repository) error { _, err := r.Forget(ctx, name); return err }
+}
+
+func pointing(name string) command {
+	return func(ctx context.Context, r *Repository) error { _, err := r.Point(ctx, name, ""); return err }
+}
+
+// A cast is a repository with the releases old and base*, and the commands that can meet in it. Each release is one bundle.
+// Both new and twin need the bundle of old, and rival wants the name of new for other content.
+type cast struct {
+	history
+	commands map[string]command
+	contents map[string]files // by command
+}
+
+func newCast(t *testing.T, store storage.Store, empty bool) cast {
+	c := cast{newHistory(t, store), map[string]command{}, map[string]files{}}
+	old := files{"a": "only old has this"}
+	if !empty {
+		c.publish("old", old)
+		c.publish("base", files{"b": "base"})
+	}
+	for word, f := range map[string]files{"old": old, "new": old.with(files{"n": "new"}), "twin": old.with(files{"n": "new"}), "rival": {"r": "rival"}} {
+		c.commands["publish "+word], c.contents["publish "+word] = publishing(c.options(strings.Replace(word, "rival", "new", 1), f)), f
+	}
+	c.known["new"] = c.contents["publish new"]
+	for _, name := range []string{"old", "base", "new"} {
+		c.commands["forget "+name], c.commands["point "+name] = forgetting(name), pointing(name)
+	}
+	return c
+}
+
+// race returns a trial of some commands on a copy of the cast's repository. After every write it requires every listed release to have
+// all its objects, and so covers a kill of either command at that moment too.
+func (c cast) race(t *testing.T, words []string, judge func(outcome string)) trial {
+	store := c.store.(*memory).clone()
+	h := history{t, store, maps.Clone(c.known)}
+	var tr trial
+	for _, word := range words {
+		tr.processes = append(tr.processes, func(gate func(call)) error {
+			return c.commands[word](t.Context(), at(hooked{store, func(c call, do func() error) error {
+				if c.key != probeName {
+					gate(c)
+				}
+				return do()
+			}}))
+		})
+	}
+	tr.after = func(last call) {
+		if last.op != "swap" && last.op != "delete" {
+			return
+		}
+		p := &plan{state: h.state(), stored: h.objects()}
+		for _, release := range p.list.Releases {
+			if whole, err := at(store).isWhole(t.Context(), p, release); !whole {
+				t.Errorf("%s is listed, and lacks an object after %v: %v", release.Name, last, err)
+			}
+		}
+	}
+	tr.judge = func(errs []error) {
+		outcome := ""
+		for i, err := range errs {
+			if outcome += map[bool]string{true: "+", false: "-"}[err == nil]; err == nil && words[i] == "publish rival" {
+				h.known["new"] = c.contents[words[i]]
+			} else if errors.Is(err, repo.ErrDamaged) {
+				t.Errorf("%s: %v", words[i], err)
+			}
+		}
+		h.checkWhole()
+		judge(outcome + " " + h.summary())
+	}
+	return tr
+}
+
+// An outcome has + or - for each command's success, and then the listed releases. Every outcome that is allowed must also occur.
+func TestEveryOrderOfTwoCommands(t *testing.T) {
+	for _, c := range []struct {
+		a, b     string
+		empty    bool
+		outcomes []string
+		quick    bool
+	}{
+		{"publish new", "forget old", false, []string{"++ base new*"}, true},
+		{"point old", "forget old", false, []string{"+- old* base", "-+ base*"}, true},
+		{"point old", "forget base", false, []string{"+- old* base", "++ old*"}, true},
+		{"point old", "point base", false, []string{"++ old* base", "++ old base*"}, true},
+		{"publish old", "forget old", false, []string{"+- old* base", "++ base old*"}, false},
+		{"publish new", "forget new", false, []string{"+- old base new*", "-+ old base*"}, false},
+		{"publish new", "forget base", false, []string{"+- old base new*", "++ old new*"}, false},
+		{"publish new", "point old", false, []string{"++ old* base new", "++ old base new*"}, false},
+		{"publish new", "point new", false, []string{"+- old base new*", "++ old base new*"}, false},
+		{"forget old", "forget old", false, []string{"++ base*"}, false},
+		{"publish new", "publish new", false, []string{"++ old base new*"}, false},
+		{"publish new", "publish rival", false, []string{"+- old base new*", "-+ old base new*"}, false},
+		{"publish new", "publish twin", false, []string{"++ old base new twin*", "++ old base twin new*"}, false},
+		{"publish new", "publish twin", true, []string{"++ new twin*", "++ twin new*"}, false},
+	} {
+		t.Run(fmt.Sprint(c.a, ", ", c.b, map[bool]string{true: ", in no repository"}[c.empty]), func(t *testing.T) {
+			cast, seen := newCast(t, newMemory(), c.empty), map[string]bool{}
+			start := func(t *testing.T) trial {
+				return cast.race(t, []string{c.a, c.b}, func(outcome string) {
+					if seen[outcome] = true; !slices.Contains(c.outcomes, outcome) {
+						t.Errorf("the outcome is %q", outcome)
+					}
+				})
+			}
+			if !testsize.Full {
+				someOrders(t, 20, start)
+			} else if t.Log(everyOrder(t, start), "orders"); len(seen) < len(c.outcomes) {
+				t.Errorf("only these outcomes occurred: %v", seen)
+			}
+		})
+	}
+}
+
+// Here a paused forget can outlast a whole publish and another forget, and a paused publish several epochs.
+func TestManyCommandsAtOnceHarmNoListedRelease(t *testing.T) {
+	cast := newCast(t, newMemory(), false)
+	words := []string{"publish new", "publish twin", "publish old", "forget old", "forget old", "forget new", "forget base", "point base"}
+	someOrders(t, testsize.Pick(30, 1000), func(t *testing.T) trial {
+		return cast.race(t, words, func(outcome string) {
+			if outcome[1] != '+' || !strings.Contains(outcome, "twin") {
+				t.Errorf("nothing stood in the way of twin, but the outcome is %q", outcome)
+			}
+		})
+	})
+}
+
+// A gatedFS has its calls on names wait for their turn.
+type gatedFS struct {
+	disk.FS
+	gate func(call)
+}
+
+func (g gatedFS) OpenFile(name string, flag int) (disk.File, error) {
+	if flag == os.O_RDONLY {
+		g.gate(call{op: "read", key: name})
+	} else {
+		g.gate(call{op: "create", key: name})
+	}
+	return g.FS.OpenFile(name, flag)
+}
+
+func (g gatedFS) ReadDir(name string) ([]string, error) {
+	g.gate(call{op: "list"})
+	return g.FS.ReadDir(name)
+}
+
+func (g gatedFS) Link(from, to string) error {
+	g.gate(call{"link", from, to})
+	return g.FS.Link(from, to)
+}
+
+func (g gatedFS) Rename(from, to string) error {
+	g.gate(call{"rename", from, to})
+	return g.FS.Rename(from, to)
+}
+
+func (g gatedFS) Remove(name string) error {
+	g.gate(call{op: "remove", key: name})
+	return g.FS.Remove(name)
+}
+
+// swapTrial has each writer add its letter to one object of a folder, so many times. No letter may be lost, and none may appear whose Swap failed.
+func swapTrial(t *testing.T, writers, times int) trial {
+	fsys, ctx := memfs.New(), t.Context()
+	open := func(fsys disk.FS) *storage.Folder {
+		folder, err := storage.NewFolder(fsys, "/repo")
+		must(t, err)
+		return folder
+	}
+	must(t, open(fsys).Swap(ctx, "pointer", "", []byte("-")))
+	tr, written := trial{after: func(call) {}}, make([]int, writers)
+	for i := range writers {
+		tr.processes = append(tr.processes, func(gate func(call)) error {
+			folder := open(gatedFS{fsys, gate})
+			for try := range times {
+				data, version, err := folder.Read(ctx, "pointer")
+				if err == nil {
+					err = folder.Swap(ctx, "pointer", version, fmt.Appendf(data, "%c%d", 'a'+i, try))
+				}
+				if err == nil {
+					written[i]++
+				} else if !errors.Is(err, storage.ErrCondition) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	tr.judge = func(errs []error) {
+		data, _, err := open(fsys).Read(ctx, "pointer")
+		must(t, errors.Join(append(errs, err)...))
+		for i, n := range written {
+			if strings.Count(string(data), string(rune('a'+i))) != n || len(data) == 1 {
+				t.Errorf("the writers' successes are %v, and the object is %q", written, data)
+			}
+		}
+	}
+	return tr
+}
+
+func TestAFoldersSwapLosesNoWrite(t *testing.T) {
+	t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 2, 1) }), "orders")
+	someOrders(t, testsize.Pick(200, 5000), func(t *testing.T) trial { return swapTrial(t, 4, 3) })
+}
