@@ -11,7 +11,7 @@ mete=$1 files=$2 bytes=$3
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 target=${4:-$work}/publish-bench tree=${TREE:-$work/tree}
-export RCLONE_CONFIG=/dev/null RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_ENDPOINT=${AWS_ENDPOINT_URL:-} RCLONE_S3_NO_CHECK_BUCKET=true
+export XDG_CACHE_HOME=$work/cache RCLONE_CONFIG=/dev/null RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_ENDPOINT=${AWS_ENDPOINT_URL:-} RCLONE_S3_NO_CHECK_BUCKET=true
 remote=${target/#s3:\/\//:s3:}
 rclone=(rclone --quiet --transfers 16 --checkers 16) # as many at once as mete has
 
@@ -42,10 +42,11 @@ for round in $(seq "${ROUNDS:-3}"); do
 	timed "  first, mete publish" "$mete" publish "$tree" "$target/repo/" --as first
 	timed "  first, rclone copy " "${rclone[@]}" copy "$tree" "$remote/copy"
 	write 0.01
-	timed "  1%,    mete publish" "$mete" publish "$tree" "$target/repo/" --as second
-	timed "  1%,    rclone sync " "${rclone[@]}" sync "$tree" "$remote/copy"
+	timed "  later, mete publish" "$mete" publish "$tree" "$target/repo/" --as second
+	timed "  later, rclone sync " "${rclone[@]}" sync "$tree" "$remote/copy"
 	want=$(cd "$tree" && find . -type f -print0 | LC_ALL=C sort -z | xargs -0r b3sum | b3sum | cut -d' ' -f1)
 	"$mete" release "$target/repo/" --json | grep -q "blake3:$want" || { echo "the release has another digest than the tree" && exit 1; }
 	timed "  forget the first   " "$mete" release "$target/repo/" --forget first
 	"${rclone[@]}" purge "$remote"
+	rm -rf "$XDG_CACHE_HOME"
 done

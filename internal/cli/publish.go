@@ -66,6 +66,9 @@ The repository remembers --peers and --chunk-size for the next release.`,
 	f.BoolVar(&p.NoSwitch, "no-switch", false, "list the release, but leave the fleet where it is")
 	// Off by default, as for 'mete seal': what lies outside DIR may be private. It gains no speed. See journal/manifest.md.
 	f.BoolVar(&p.CopyUnsafeLinks, "copy-unsafe-links", false, "publish what a link leads to, and not the link, if it is absolute or leaves DIR")
+	// Off, since it reads the whole folder each night, and finds only what the disk has done to a file behind the kernel's back.
+	// Give it after a repair of the file system. See journal/repository.md.
+	f.BoolVar(&p.Rehash, "rehash", false, "read every file, even one that the kernel shows nobody has written to since the last publish")
 	p.cut.register(f)
 	p.repositoryFlags.register(f)
 	return cmd

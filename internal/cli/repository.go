@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -69,7 +72,7 @@ func (r *repositoryFlags) change(cmd *cobra.Command, rawURL string, work func(co
 	if err != nil {
 		return err
 	}
-	repository := &publish.Repository{Store: store, Log: screen.log, Now: time.Now}
+	repository := &publish.Repository{Store: store, Log: screen.log, Memo: memoFor(rawURL), Now: time.Now}
 	stop := showSteps(screen, &repository.Progress)
 	show, err := work(ctx, repository)
 	if stop(); err != nil && ctx.Err() != nil {
@@ -79,6 +82,18 @@ func (r *repositoryFlags) change(cmd *cobra.Command, rawURL string, work func(co
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	return cmp.Or(show(out), out.Flush())
+}
+
+// memoFor returns the file in which this user keeps hashes for the next publish to a URL, or "" if the user has no cache folder.
+func memoFor(rawURL string) string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	if path, ok := source.LocalPath(rawURL); ok {
+		rawURL, _ = filepath.Abs(path) // the name only keeps memos apart
+	}
+	return filepath.Join(cache, "mete", fmt.Sprintf("publish-%.8x", sha256.Sum256([]byte(repo.URL(rawURL)))))
 }
 
 // showSteps shows a bar on a terminal, and otherwise logs now and then, until the function that it returns is called.

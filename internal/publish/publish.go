@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,8 @@ type Options struct {
 	// NoSwitch lists the release, and leaves the pointer as it is.
 	NoSwitch        bool
 	CopyUnsafeLinks bool
+	// Rehash reads every file, whatever Repository.Memo has.
+	Rehash bool
 	// Peers and ChunkSize are 0 for those of the last release. PieceSize is 0 for one that suits them.
 	Peers, ChunkSize, PieceSize int
 }
@@ -47,8 +50,16 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	} else if err := r.create(ctx, s); err != nil {
 		return Result{}, err
 	}
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(t.memo.save)
 	for {
-		if result, err := r.attempt(ctx, t, o); err != errOvertaken && err != errNewEpoch {
+		result, err := r.attempt(ctx, t, o)
+		if errors.Is(err, errChangedFile) {
+			saving.Wait()
+			t.memo.discard()
+		}
+		if err != errOvertaken && err != errNewEpoch {
 			return result, err
 		}
 	}

@@ -105,22 +105,21 @@ func TestEveryOrderOfTwoCommands(t *testing.T) {
 		a, b     string
 		empty    bool
 		outcomes []string
-		quick    bool
 	}{
-		{"publish new", "forget old", false, []string{"++ base new*"}, true},
-		{"point old", "forget old", false, []string{"+- old* base", "-+ base*"}, true},
-		{"point old", "forget base", false, []string{"+- old* base", "++ old*"}, true},
-		{"point old", "point base", false, []string{"++ old* base", "++ old base*"}, true},
-		{"publish old", "forget old", false, []string{"+- old* base", "++ base old*"}, false},
-		{"publish new", "forget new", false, []string{"+- old base new*", "-+ old base*"}, false},
-		{"publish new", "forget base", false, []string{"+- old base new*", "++ old new*"}, false},
-		{"publish new", "point old", false, []string{"++ old* base new", "++ old base new*"}, false},
-		{"publish new", "point new", false, []string{"+- old base new*", "++ old base new*"}, false},
-		{"forget old", "forget old", false, []string{"++ base*"}, false},
-		{"publish new", "publish new", false, []string{"++ old base new*"}, false},
-		{"publish new", "publish rival", false, []string{"+- old base new*", "-+ old base new*"}, false},
-		{"publish new", "publish twin", false, []string{"++ old base new twin*", "++ old base twin new*"}, false},
-		{"publish new", "publish twin", true, []string{"++ new twin*", "++ twin new*"}, false},
+		{"publish new", "forget old", false, []string{"++ base new*"}},
+		{"point old", "forget old", false, []string{"+- old* base", "-+ base*"}},
+		{"point old", "forget base", false, []string{"+- old* base", "++ old*"}},
+		{"point old", "point base", false, []string{"++ old* base", "++ old base*"}},
+		{"publish old", "forget old", false, []string{"+- old* base", "++ base old*"}},
+		{"publish new", "forget new", false, []string{"+- old base new*", "-+ old base*"}},
+		{"publish new", "forget base", false, []string{"+- old base new*", "++ old new*"}},
+		{"publish new", "point old", false, []string{"++ old* base new", "++ old base new*"}},
+		{"publish new", "point new", false, []string{"+- old base new*", "++ old base new*"}},
+		{"forget old", "forget old", false, []string{"++ base*"}},
+		{"publish new", "publish new", false, []string{"++ old base new*"}},
+		{"publish new", "publish rival", false, []string{"+- old base new*", "-+ old base new*"}},
+		{"publish new", "publish twin", false, []string{"++ old base new twin*", "++ old base twin new*"}},
+		{"publish new", "publish twin", true, []string{"++ new twin*", "++ twin new*"}},
 	} {
 		t.Run(fmt.Sprint(c.a, ", ", c.b, map[bool]string{true: ", in no repository"}[c.empty]), func(t *testing.T) {
 			cast, seen := newCast(t, newMemory(), c.empty), map[string]bool{}

@@ -12,6 +12,7 @@
 //
 //	repository.go  reads the state, and changes it
 //	publish.go     the steps of a publish; survey.go reads the folder, layout.go places its files, and upload.go writes them
+//	memo.go        spares reading the files that nobody has written to
 //	changes.go     what a publish would change, for --dry-run
 //	point.go       moves the pointer
 //	forget.go      forgets a release, and deletes what is unused
@@ -39,6 +40,8 @@ import (
 type Repository struct {
 	Store storage.Store
 	Log   *slog.Logger
+	// Memo, if not empty, is a file on this machine in which a publish keeps the hashes that the next one need not work out again.
+	Memo string
 	// Progress shows how far the command has come.
 	Progress Progress
 	// Now is the publisher's clock. It gives times and serials, and decides nothing.

@@ -73,7 +73,9 @@ type history struct {
 	known map[string]files
 }
 
-func newHistory(t testing.TB, store storage.Store) history { return history{t, store, map[string]files{}} }
+func newHistory(t testing.TB, store storage.Store) history {
+	return history{t, store, map[string]files{}}
+}
 
 // options writes a release's folder.
 func (h history) options(name string, f files) Options {

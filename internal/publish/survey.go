@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
@@ -22,7 +24,11 @@ const defaultPeers = 1000
 type tree struct {
 	folder  *seal.Folder
 	subject seal.Subject
-	cut     repo.Cut
+	// statuses has that of each of the subject's entries.
+	statuses []seal.Status
+	scanned  time.Time // just before the first of them was taken
+	cut      repo.Cut
+	memo     *memo
 	// release lacks its time and its objects.
 	release repo.Release
 	// Hashed is nil until hash has been called.
@@ -32,19 +38,19 @@ type tree struct {
 // scan walks the folder, and reads no file.
 func (r *Repository) scan(o Options) (*tree, error) {
 	r.Progress.begin("scanning", 0)
+	began := time.Now()
 	folder, err := seal.Scan(o.Dir, seal.ScanOptions{CopyUnsafeLinks: o.CopyUnsafeLinks})
 	if err != nil {
 		return nil, err
 	} else if folder.TopMode() == 0 {
 		return nil, fmt.Errorf("%s is a file, and a release is a folder; put it in one, and publish that", o.Dir)
 	}
-	t := &tree{folder: folder, subject: seal.Subject{Folder: folder, TopMode: folder.TopMode(), Offline: true}, release: repo.Release{Name: o.Name}}
-	if t.subject.Notes, t.subject.Listed, err = folder.OfflineNotes(); err != nil {
+	t := &tree{folder: folder, scanned: began, subject: seal.Subject{Folder: folder, TopMode: folder.TopMode(), Offline: true, Whole: true}, release: repo.Release{Name: o.Name}}
+	if t.subject.Listed, t.statuses, err = folder.Entries(); err != nil {
 		return nil, err
 	}
-	t.subject.Notes.Hidden = nil // nobody lists a repository
-	for _, name := range slices.Sorted(maps.Keys(folder.Unread)) {
-		return nil, fmt.Errorf("%q lies behind a link and cannot be read, so the release would lack it: %w", name, folder.Unread[name])
+	if unread := slices.Sorted(maps.Keys(folder.Unread)); len(unread) > 0 {
+		return nil, fmt.Errorf("%q lies behind a link and cannot be read, so the release would lack it: %w", unread[0], folder.Unread[unread[0]])
 	}
 	for _, f := range t.subject.Listed {
 		if f.Mode.IsRegular() {
@@ -77,21 +83,37 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 	}
 	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
 	step := r.Progress.begin("reading", t.release.Bytes)
+	memo := r.readMemo(t, o.Rehash)
+	t.subject.Recall = func(file int, pieces []byte, sum *digest.Sum) bool {
+		known := memo.recall(file, pieces, sum)
+		if known {
+			step.Done.Add(t.statuses[file].Size)
+		}
+		return known
+	}
 	t.Hashed, err = seal.Hash(t.subject, func(f dataset.File) (io.ReadCloser, error) {
 		file, err := t.folder.Open(f.Name)
-		return &watched{file, ctx, step}, err
+		if err != nil {
+			return nil, err
+		}
+		memo.opened(f.Name, file)
+		return &watched{file, ctx, step}, nil
 	})
+	t.memo, memo.records, memo.offsets = memo, nil, nil
 	if err != nil {
 		return err
 	}
-	if changed, err := t.folder.Changed(); err != nil {
-		return err
-	} else if changed {
+	var naming sync.WaitGroup
+	defer naming.Wait()
+	naming.Go(func() {
+		sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
+		t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
+	})
+	changed, err := t.folder.Changed()
+	if changed {
 		return fmt.Errorf("%s changed while it was being read; publish it once it is complete", o.Dir)
 	}
-	sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
-	t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
-	return nil
+	return err
 }
 
 // contentOf returns repo.Release.Content. A later mete must give the same, or it would refuse to publish a name again.

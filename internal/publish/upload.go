@@ -91,9 +91,9 @@ func (t *tree) readWhole(name string, buf []byte, want digest.Sum) error {
 	return err
 }
 
-func changedFile(name string) error {
-	return fmt.Errorf("%q has changed since it was read, so the release was not published; publish the folder once it is complete", name)
-}
+var errChangedFile = errors.New("has changed since it was read, so the release was not published; publish the folder once it is complete")
+
+func changedFile(name string) error { return fmt.Errorf("%q %w", name, errChangedFile) }
 
 // An objectBody gives an object's bytes to the store. If it has a hash, it holds back the last of them until they are found right.
 // So a store never sees a whole object that is wrong, whatever it does about errors.

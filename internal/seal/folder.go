@@ -2,7 +2,7 @@ package seal
 
 import (
 	"cmp"
-	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +14,7 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
 )
@@ -24,7 +24,7 @@ type Folder struct {
 	root    string
 	options ScanOptions
 	seen    []observation // in order of name
-	state   dataset.Hash  // of all that Changed heeds
+	state   xxh3.Uint128  // of all that Changed heeds
 	// Files names the plain files of a tree, which the vault must have.
 	Files []string
 	// Skipped names what the seal does not carry: sockets, devices, and the links that ScanOptions has copied.
@@ -59,12 +59,13 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{root: root, options: o, links: map[string]string{}, Unread: map[string]error{}}
-	f.state, err = f.walk(func(at string, e observation) error {
+	expect := func(n int) { f.seen, f.Files = make([]observation, 0, n), make([]string, 0, n) }
+	f.state, err = f.walk(expect, func(e observation) error {
 		name := e.name
 		f.seen = append(f.seen, e)
 		switch {
 		case name == "." && !e.mode.IsDir() && !e.mode.IsRegular():
-			return fmt.Errorf("%s is neither a folder nor a plain file", at)
+			return fmt.Errorf("%s is neither a folder nor a plain file", root)
 		case name == ".":
 		case !dataset.ValidName(name):
 			return fmt.Errorf("in %s, %w", root, dataset.CheckName(name))
@@ -73,7 +74,7 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 		case e.mode.IsRegular():
 			f.Files = append(f.Files, name)
 		default:
-			if target, err := os.Readlink(at); err == nil && dataset.SafeLink(name, target) {
+			if target, err := os.Readlink(f.path(name)); err == nil && dataset.SafeLink(name, target) {
 				f.links[name] = target
 			} else if dataset.ValidLink(target) && !o.CopyUnsafeLinks {
 				f.links[name], f.Outward = target, append(f.Outward, name)
@@ -88,25 +89,43 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 }
 
 // walk calls visit for each entry of the release, and returns a hash of them all, less the times and sizes of folders.
-func (f *Folder) walk(visit func(at string, e observation) error) (dataset.Hash, error) {
-	h := sha256.New()
+// It first tells expect how many there may be.
+func (f *Folder) walk(expect func(int), visit func(observation) error) (state xxh3.Uint128, err error) {
+	top, err := observeAt(".", f.root)
+	if err != nil {
+		return state, err
+	}
+	tree := &walked{entries: []observation{top}, below: []*walked{{}}}
+	if top.mode.IsDir() {
+		if tree.below[0], err = walkTree(strings.TrimSuffix(f.root, "/")); err != nil {
+			return state, err
+		}
+	}
+	expect(tree.count())
 	out, _ := realPath(f.options.Out) // if it is not there, the walk does not meet it
-	err := filepath.WalkDir(f.root, func(at string, d fs.DirEntry, err error) error {
-		name := cmp.Or(strings.TrimPrefix(at[len(f.root):], "/"), ".")
-		if err != nil || name == TreeName || at == out && !d.IsDir() {
-			return err
+	out, below := strings.CutPrefix(out, strings.TrimSuffix(f.root, "/")+"/")
+	h := xxh3.New()
+	var line []byte
+	err = tree.each(func(e observation) error {
+		if e.name == TreeName || below && e.name == out && !e.mode.IsDir() {
+			return nil
 		}
-		info, err := d.Info()
-		if err != nil {
-			return err
+		line = binary.AppendUvarint(append(append(line[:0], e.name...), 0), uint64(e.mode))
+		if !e.mode.IsDir() {
+			line = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(line, e.Size), e.Modified), e.Changed)
 		}
-		e := observe(strings.Clone(name), at, info)
-		if fmt.Fprint(h, name, "\x00", uint32(e.mode), "\x00"); !d.IsDir() {
-			fmt.Fprintln(h, e.size, e.modified, e.changed)
-		}
-		return visit(at, e)
+		h.Write(line)
+		return visit(e)
 	})
-	return dataset.Hash(h.Sum(nil)), err
+	return h.Sum128(), err
+}
+
+// path returns where an entry is. A single file has the name "".
+func (f *Folder) path(name string) string {
+	if name == "" || name == "." {
+		return f.root
+	}
+	return strings.TrimSuffix(f.root, "/") + "/" + name
 }
 
 // realPath returns the absolute path of a file, with no link in it.
@@ -127,12 +146,12 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 	files, folders = map[string][]string{}, map[string][]string{}
 	var walk func(link, name, at string, way []string)
 	walk = func(link, name, at string, way []string) {
-		info, err := os.Stat(at)
+		e, err := observeAt(name, at)
 		switch {
-		case err == nil && info.Mode().IsRegular():
+		case err == nil && e.mode.IsRegular():
 			files[link] = append(files[link], name)
 			return
-		case err == nil && !info.IsDir(): // a socket or a device
+		case err == nil && !e.mode.IsDir(): // a socket or a device
 			return
 		case isBrokenLink(at, err):
 			if target, _ := os.Readlink(at); !dataset.SafeLink(name, target) {
@@ -151,15 +170,15 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 			f.Unseen = append(f.Unseen, name)
 			return
 		}
-		f.followed.LoadOrStore(name, observe(name, at, info)) // its time shows whether an entry comes or goes
+		f.followed.LoadOrStore(name, e) // its time shows whether an entry comes or goes
 		entries, err := os.ReadDir(at)
 		if err != nil {
 			f.Unread[name] = err
 		} else if len(entries) == 0 {
 			folders[link] = append(folders[link], name)
 		}
-		for _, e := range entries {
-			walk(link, name+"/"+e.Name(), filepath.Join(at, e.Name()), append(way, at))
+		for _, entry := range entries {
+			walk(link, name+"/"+entry.Name(), filepath.Join(at, entry.Name()), append(way, at))
 		}
 	}
 	for _, link := range links {
@@ -252,7 +271,7 @@ func (f *Folder) notes(listed func(name string) bool, served []dataset.File, ask
 			continue
 		}
 		e, err := f.follow(file.Name)
-		if err == nil && (!e.mode.IsRegular() || e.size != file.Size) {
+		if err == nil && (!e.mode.IsRegular() || e.Size != file.Size) {
 			err = errors.New("it is not the size that it is in the vault")
 		}
 		if err != nil {
@@ -293,7 +312,7 @@ func (f *Folder) Stat(name string) (dataset.File, error) {
 	} else if !e.mode.IsRegular() {
 		return dataset.File{}, fmt.Errorf("%s is no plain file", filepath.Join(f.root, name))
 	}
-	return dataset.File{Name: name, Size: e.size}, nil
+	return dataset.File{Name: name, Size: e.Size}, nil
 }
 
 // OfflineNotes is Notes where there is no vault to compare the folder with.
@@ -326,8 +345,42 @@ func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
 	}, files, add)
 }
 
-// Open returns the publisher's own bytes of a file.
-func (f *Folder) Open(name string) (*os.File, error) { return os.Open(filepath.Join(f.root, name)) }
+// Entries returns the listing of an offline seal of a tree, for Subject.Whole, and the status of each entry.
+func (f *Folder) Entries() (entries []dataset.File, statuses []Status, err error) {
+	if len(f.Skipped) > 0 {
+		return f.entriesByNotes()
+	}
+	entries, statuses = make([]dataset.File, 0, len(f.seen)), make([]Status, 0, len(f.seen))
+	for _, e := range f.seen {
+		entry := dataset.File{Name: e.name, Mode: e.mode.Type() | dataset.KnownPerm(e.mode), ModTime: e.Modified}
+		switch {
+		case e.name == ".":
+			continue
+		case e.mode.IsRegular():
+			entry.Size = e.Size
+		case !e.mode.IsDir():
+			entry.Mode, entry.Link = fs.ModeSymlink, dataset.LinkTo(f.links[e.name])
+		}
+		entries, statuses = append(entries, entry), append(statuses, e.Status)
+	}
+	return entries, statuses, nil
+}
+
+// entriesByNotes is Entries for a tree that may have links to follow. It takes several passes.
+func (f *Folder) entriesByNotes() (entries []dataset.File, statuses []Status, err error) {
+	notes, listed, err := f.OfflineNotes()
+	if err == nil {
+		entries, err = notes.Apply(listed)
+	}
+	statuses = make([]Status, len(entries))
+	for i, entry := range entries {
+		if entries[i].ModTime = f.modified(entry); entry.Mode.IsRegular() {
+			e, _ := f.follow(entry.Name) // which OfflineNotes has done before
+			statuses[i] = e.Status
+		}
+	}
+	return entries, statuses, err
+}
 
 // modified returns the mtime of an entry. It is the vault's for a nil Folder, or one that lacks the entry.
 func (f *Folder) modified(entry dataset.File) int64 {
@@ -335,27 +388,11 @@ func (f *Folder) modified(entry dataset.File) int64 {
 		return entry.ModTime
 	}
 	if seen, ok := f.find(entry.Name); ok && seen.mode.Type() == entry.Mode.Type() {
-		return seen.modified
+		return seen.Modified
 	} else if seen, err := f.follow(entry.Name); err == nil { // a single file, or one behind a link
-		return seen.modified
+		return seen.Modified
 	}
 	return entry.ModTime
-}
-
-// An observation is what Scan saw of an entry.
-type observation struct {
-	name           string
-	mode           fs.FileMode
-	size, modified int64
-	changed        int64 // of a plain file, since copying tools set its mtime back
-}
-
-func observe(name, at string, info fs.FileInfo) observation {
-	var st unix.Stat_t
-	if info.Mode().IsRegular() {
-		_ = unix.Stat(at, &st) // a file that has just gone fails its read
-	}
-	return observation{name, info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime()), st.Ctim.Nano()}
 }
 
 func (f *Folder) find(name string) (observation, bool) {
@@ -374,26 +411,24 @@ func (f *Folder) follow(name string) (observation, error) {
 	if e, ok := f.followed.Load(name); ok {
 		return e.(observation), nil
 	}
-	at := filepath.Join(f.root, name)
-	info, err := os.Stat(at)
+	now, err := observeAt(name, f.path(name))
 	if err != nil {
 		return observation{}, err
 	}
-	e, _ := f.followed.LoadOrStore(name, observe(name, at, info))
+	e, _ := f.followed.LoadOrStore(name, now)
 	return e.(observation), nil
 }
 
 // Changed walks the folder again, and reports whether any entry has come, gone or been written to since Scan.
 func (f *Folder) Changed() (bool, error) {
 	for name, was := range f.followed.Range {
-		at := filepath.Join(f.root, name.(string))
-		info, err := os.Stat(at)
-		if errors.Is(err, fs.ErrNotExist) || err == nil && observe(name.(string), at, info) != was {
+		now, err := observeAt(name.(string), f.path(name.(string)))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && now != was {
 			return true, nil
 		} else if err != nil {
 			return false, err
 		}
 	}
-	now, err := f.walk(func(string, observation) error { return nil })
+	now, err := f.walk(func(int) {}, func(observation) error { return nil })
 	return err == nil && now != f.state, err
 }

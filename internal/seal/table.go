@@ -20,6 +20,8 @@ const (
 	vaultFiles, localFiles = 1024, 16
 	// A file is read in batches of whole pieces, of about this size. Each batch is hashed by one core.
 	batchBytes = 1 << 20
+	// Up to runFiles local files of under smallBytes are hashed by one goroutine.
+	runFiles, smallBytes = 128, 64 << 10
 	// batchMemory bounds the batches that are being read or hashed.
 	batchMemory = 128 << 20
 )
@@ -34,21 +36,33 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 		h.Sums = make([]digest.Sum, len(h.Files))
 	}
 	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, open), digest.SumOf(nil)
+	var run []task // small files of this machine's, which are not worth a goroutine each
 	for i, f := range h.Files {
-		var sum *digest.Sum
+		t := task{file: &h.Files[i], entries: h.Pieces(i)}
 		var known []byte
 		if s.Last != nil {
 			known = s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, h.layout.PieceSize())
 		} else if f.Mode.IsRegular() {
-			h.Sums[i], sum = empty, &h.Sums[i]
+			h.Sums[i], t.sum = empty, &h.Sums[i]
 		}
-		if known != nil || f.Size == 0 {
-			copy(h.Pieces(i), known)
-		} else if !hasher.add(f, h.Pieces(i), sum) {
+		if copy(t.entries, known); known != nil || f.Size == 0 || s.Recall != nil && s.Recall(i, t.entries, t.sum) {
+			continue
+		} else if run = append(run, t); s.Offline && f.Size < smallBytes && len(run) < runFiles {
+			continue
+		} else if !hasher.add(run...) {
 			break
 		}
+		run = nil
 	}
+	hasher.add(run...)
 	return hasher.files.Wait()
+}
+
+// A task is a file to hash. Its table's entries go to entries, and its digest to sum unless that is nil.
+type task struct {
+	file    *dataset.File
+	entries []byte
+	sum     *digest.Sum
 }
 
 // A tableHasher fills in a seal's table, from many files at once and on all cores.
@@ -74,25 +88,32 @@ func newTableHasher(format uint32, pieceSize, files int, open func(dataset.File)
 	return h
 }
 
-// add starts to put a file's hashes in entries, and its digest in sum unless that is nil. It reports false if an earlier file has failed.
-func (h *tableHasher) add(f dataset.File, entries []byte, sum *digest.Sum) bool {
-	room := min(f.Size, h.batchSize)
+// add starts to hash some files, one after the other. It reports false if an earlier file has failed.
+func (h *tableHasher) add(run ...task) bool {
+	var room int64
+	for _, t := range run {
+		room = max(room, min(t.file.Size, h.batchSize))
+	}
 	if h.memory.Acquire(h.failed, room) != nil {
 		return false
 	}
 	h.files.Go(func() (err error) {
 		defer h.memory.Release(room)
-		if sum == nil {
-			return h.hashFile(f, entries, func(digest.Part) bool { return true })
+		var spare []byte
+		for i := 0; i < len(run) && err == nil; i++ {
+			if t := run[i]; t.sum == nil {
+				err = h.hashFile(*t.file, t.entries, &spare, func(digest.Part) bool { return true })
+			} else {
+				*t.sum = digest.Join(t.file.Size, func(yield func(digest.Part) bool) { err = h.hashFile(*t.file, t.entries, &spare, yield) })
+			}
 		}
-		*sum = digest.Join(f.Size, func(yield func(digest.Part) bool) { err = h.hashFile(f, entries, yield) })
 		return err
 	})
 	return true
 }
 
-// hashFile yields the parts of the file's digest in order. It checks the file's end before it yields the last.
-func (h *tableHasher) hashFile(f dataset.File, entries []byte, yield func(digest.Part) bool) error {
+// hashFile yields the parts of the file's digest in order. It reads a last batch that is short into spare, which it may grow.
+func (h *tableHasher) hashFile(f dataset.File, entries []byte, spare *[]byte, yield func(digest.Part) bool) error {
 	file, err := h.open(f)
 	if err != nil {
 		return err
@@ -123,7 +144,8 @@ func (h *tableHasher) hashFile(f dataset.File, entries []byte, yield func(digest
 		}
 		var batch []byte
 		if left := f.Size - offset; left < h.batchSize {
-			batch = make([]byte, left)
+			*spare = slices.Grow((*spare)[:0], int(left))
+			batch = (*spare)[:left]
 		} else {
 			batch = *h.batches.Get().(*[]byte)
 		}

@@ -27,7 +27,7 @@ func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
 		}
 		got, want = append(got, make([]byte, len(entries))), append(want, entries)
 		sums[size] = new(digest.Sum)
-		h.add(dataset.File{Size: size}, got[len(got)-1], sums[size])
+		h.add(task{&dataset.File{Size: size}, got[len(got)-1], sums[size]})
 	}
 	if err := h.files.Wait(); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Errorf("the tables differ, with the error %v", err)

@@ -6,6 +6,8 @@ import (
 	"compress/gzip"
 	"io"
 	"strings"
+
+	"mete/internal/dataset"
 )
 
 // A seal's index and listing are compressed, so a few kilobytes could unfold to gigabytes. Each is therefore weighed first, in
@@ -51,14 +53,24 @@ func jsonWeight(zipped []byte) (weight int64) {
 }
 
 // listingWeight is jsonWeight for a listing. It counts the folders that the names imply.
-func listingWeight(listing []byte) (weight int64) {
-	last := ""
+func listingWeight(listing []byte) int64 {
+	var weight scale
 	for e := range decodeListing(bytes.NewReader(listing)) {
-		weight += int64(entryWeight + len(e.Name) + len(e.Object) + len(e.Link.String()) + len(e.Version))
-		weight += int64(entryWeight * strings.Count(e.Name[sharedLength(last, e.Name):], "/"))
-		last = e.Name
+		weight.add(e.File)
 	}
-	return weight
+	return weight.total
+}
+
+// A scale weighs a listing, an entry at a time.
+type scale struct {
+	total int64
+	last  string
+}
+
+func (s *scale) add(f dataset.File) {
+	s.total += int64(entryWeight + len(f.Name) + len(f.Object) + len(f.Link.String()) + len(f.Version))
+	s.total += int64(entryWeight * strings.Count(f.Name[sharedLength(s.last, f.Name):], "/"))
+	s.last = f.Name
 }
 
 func sharedLength(a, b string) (n int) {

@@ -5,81 +5,100 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"mime/multipart"
 	"net/http"
+	"net/textproto"
+	"net/url"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/api/googleapi"
-	"google.golang.org/api/option"
-	api "google.golang.org/api/storage/v1"
 
 	"mete/internal/source/backend"
 	"mete/internal/source/gcs"
-	"mete/internal/source/rest"
+	"mete/internal/source/objects"
 )
 
 // A googleStore is a prefix on Google Cloud Storage. A version is a generation.
 //
-// It uses Google's client for the JSON API. Google's larger client would double the memory of every idle node; see journal/repository.md.
-type googleStore struct {
-	objects        *api.ObjectsService
-	bucket, prefix string
-}
+// It speaks the JSON API itself, since either of Google's clients would add megabytes to every idle node; see journal/repository.md.
+type googleStore struct{ *gcs.Connection }
 
-type googleTransport struct{ *gcs.Connection }
-
-func (t googleTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	return t.Do(req.Clone(req.Context()))
-}
-
-func openGoogle(ctx context.Context, location string, o backend.Options) (Store, error) {
+func openGoogle(location string, o backend.Options) (Store, error) {
 	c, err := gcs.Connect(location, o)
+	return googleStore{c}, err
+}
+
+// A googleObject has the fields of the API's resource that a write sets.
+type googleObject struct {
+	Name         string `json:"name"`
+	ContentType  string `json:"contentType,omitempty"`
+	CacheControl string `json:"cacheControl,omitempty"`
+	CRC32C       []byte `json:"crc32c,omitempty"` // the store refuses bytes that have another
+}
+
+// send makes one request. path follows that of the bucket's objects in an API, and body may be nil.
+func (s googleStore) send(ctx context.Context, method, api, path string, query url.Values, contentType string, body []byte) (*http.Response, error) {
+	address := s.Endpoint.Scheme + "://" + s.Endpoint.Host + api + "/storage/v1/b/" + url.PathEscape(s.Bucket) + "/o" + path + "?" + query.Encode()
+	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	} else if body != nil {
+		req.Header.Set("Content-Type", contentType)
 	}
-	service, err := api.NewService(ctx, option.WithHTTPClient(&http.Client{Transport: googleTransport{c}}),
-		option.WithEndpoint(c.Endpoint.Scheme+"://"+c.Endpoint.Host+"/storage/v1/"))
-	if err != nil {
-		return nil, err
+	return s.Do(req)
+}
+
+func (s googleStore) pathOf(key string) string { return "/" + url.PathEscape(s.Key+key) }
+
+// written requires the answer to a write to describe the object, as a proxy's page would not.
+func written(resp *http.Response, err error) error {
+	var object struct{ Generation string }
+	if err == nil {
+		err = objects.DecodeJSON(resp, &object)
 	}
-	return googleStore{service.Objects, c.Bucket, c.Key}, nil
+	if err == nil && object.Generation == "" {
+		return objects.ErrGarbled
+	}
+	return err
 }
 
 func (s googleStore) Read(ctx context.Context, key string) ([]byte, string, error) {
-	resp, err := s.objects.Get(s.bucket, s.prefix+key).Context(ctx).Download()
+	resp, err := s.send(ctx, http.MethodGet, "", s.pathOf(key), url.Values{"alt": {"media"}}, "", nil)
 	if err != nil {
-		return nil, "", classify("reading "+key, rest.TransportError(err))
+		return nil, "", classify("reading "+key, err)
 	}
 	return readAll(key, resp.Body, resp.Header.Get("X-Goog-Generation"))
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// spellCRC gives a CRC as the API takes it. The store refuses bytes that have another.
-func spellCRC(crc uint32) string {
-	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
-}
-
 func (s googleStore) Swap(ctx context.Context, key, version string, data []byte) error {
-	generation, err := strconv.ParseInt(cmp.Or(version, "0"), 10, 64)
-	if err != nil {
-		return fmt.Errorf("the store gives %s the generation %.40q, which is no number", key, version)
-	}
-	return swapError(key, version, s.put(ctx, key, generation, data, swappedType, swappedCaching))
+	return swapError(key, version, s.put(ctx, key, version, data, swappedType, swappedCaching))
 }
 
-// put writes an object in one request. The generation 0 stands for no object.
-func (s googleStore) put(ctx context.Context, key string, generation int64, data []byte, contentType, caching string) error {
-	object := &api.Object{Name: s.prefix + key, ContentType: contentType, CacheControl: caching, Crc32c: spellCRC(crc32.Checksum(data, castagnoli))}
-	_, err := s.objects.Insert(s.bucket, object).IfGenerationMatch(generation).Media(bytes.NewReader(data), googleapi.ChunkSize(0)).Context(ctx).Do()
-	return rest.TransportError(err)
+func ifGeneration(version string) url.Values {
+	return url.Values{"ifGenerationMatch": {cmp.Or(version, "0")}} // which stands for no object
+}
+
+// put writes an object in one request.
+func (s googleStore) put(ctx context.Context, key, version string, data []byte, contentType, caching string) error {
+	described, _ := json.Marshal(googleObject{s.Key + key, contentType, caching, binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))})
+	body := bytes.NewBuffer(make([]byte, 0, len(data)+4096))
+	w := multipart.NewWriter(body) // memory takes every write
+	part, _ := w.CreatePart(textproto.MIMEHeader{"Content-Type": {"application/json"}})
+	part.Write(described)
+	part, _ = w.CreatePart(textproto.MIMEHeader{"Content-Type": {contentType}})
+	part.Write(data)
+	w.Close()
+	query := ifGeneration(version)
+	query.Set("uploadType", "multipart")
+	return written(s.send(ctx, http.MethodPost, "/upload", "", query, "multipart/related; boundary="+w.Boundary(), body.Bytes()))
 }
 
 // mostSources is how many objects one request can join.
@@ -93,7 +112,7 @@ func (s googleStore) Create(ctx context.Context, key string, size int64, body io
 		if err != nil {
 			return err
 		}
-		return classify("writing "+key, s.put(ctx, key, 0, data, objectType, objectCaching))
+		return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
 	}
 	u := googleUpload{googleStore: s, key: key, id: rand.Text(), atOnce: atOnce}
 	defer u.deleteTemps(ctx)
@@ -102,7 +121,7 @@ func (s googleStore) Create(ctx context.Context, key string, size int64, body io
 		sources, err = u.joinGroups(ctx, sources)
 	}
 	if err == nil {
-		err = classify("writing "+key, s.join(ctx, &api.Object{Name: s.prefix + key, Crc32c: spellCRC(u.crc)}, sources))
+		err = classify("writing "+key, s.join(ctx, key, binary.BigEndian.AppendUint32(nil, u.crc), sources))
 	}
 	if errors.Is(err, ErrAbsent) { // another command has cleared the parts away
 		return backend.Mark(err, ErrTransient)
@@ -110,14 +129,14 @@ func (s googleStore) Create(ctx context.Context, key string, size int64, body io
 	return err
 }
 
-func (s googleStore) join(ctx context.Context, whole *api.Object, sources []string) error {
-	whole.ContentType, whole.CacheControl = objectType, objectCaching
-	request := &api.ComposeRequest{Destination: whole}
-	for _, key := range sources {
-		request.SourceObjects = append(request.SourceObjects, &api.ComposeRequestSourceObjects{Name: s.prefix + key})
+// join makes a new object of others. crc may be nil.
+func (s googleStore) join(ctx context.Context, key string, crc []byte, sources []string) error {
+	var parts []googleObject
+	for _, source := range sources {
+		parts = append(parts, googleObject{Name: s.Key + source})
 	}
-	_, err := s.objects.Compose(s.bucket, whole.Name, request).IfGenerationMatch(0).Context(ctx).Do()
-	return rest.TransportError(err)
+	body, _ := json.Marshal(map[string]any{"destination": googleObject{s.Key + key, objectType, objectCaching, crc}, "sourceObjects": parts})
+	return written(s.send(ctx, http.MethodPost, "", s.pathOf(key)+"/compose", ifGeneration(""), "application/json", body))
 }
 
 // A googleUpload is one Create in parts.
@@ -152,7 +171,7 @@ func (u *googleUpload) sendParts(ctx context.Context, body io.Reader, size, part
 			return nil, cmp.Or(err, writes.Wait())
 		}
 		u.crc = crc32.Update(u.crc, castagnoli, part)
-		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.put(working, key, 0, part, objectType, objectCaching) }))
+		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.put(working, key, "", part, objectType, objectCaching) }))
 	}
 	return keys, cmp.Or(writes.Wait(), ctx.Err())
 }
@@ -161,7 +180,7 @@ func (u *googleUpload) joinGroups(ctx context.Context, sources []string) (keys [
 	writes, working := errgroup.WithContext(ctx)
 	writes.SetLimit(u.atOnce)
 	for group := range slices.Chunk(sources, mostSources) {
-		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.join(working, &api.Object{Name: u.prefix + key}, group) }))
+		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.join(working, key, nil, group) }))
 	}
 	return keys, writes.Wait()
 }
@@ -177,21 +196,38 @@ func (u *googleUpload) deleteTemps(ctx context.Context) {
 }
 
 func (s googleStore) List(ctx context.Context, visit func(Object) error) error {
-	var stopped error
-	err := s.objects.List(s.bucket).Prefix(s.prefix).Fields("nextPageToken", "items(name,size)").Pages(ctx, func(page *api.Objects) error {
-		for _, o := range page.Items {
-			if stopped = visitKey(visit, s.prefix, o.Name, int64(o.Size)); stopped != nil {
-				break
+	query := url.Values{"prefix": {s.Key}, "fields": {"kind,nextPageToken,items(name,size)"}}
+	for {
+		var page struct {
+			Kind, NextPageToken string
+			Items               []struct {
+				Name string
+				Size int64 `json:",string"`
 			}
 		}
-		return stopped
-	})
-	if err = classify("listing the repository", rest.TransportError(err)); errors.Is(err, ErrAbsent) {
-		err = fmt.Errorf("there is no bucket %q; check the URL, or make the bucket first", s.bucket)
+		resp, err := s.send(ctx, http.MethodGet, "", "", query, "", nil)
+		if err == nil {
+			err = objects.DecodeJSON(resp, &page)
+		}
+		if err == nil && page.Kind != "storage#objects" { // any other JSON would pass for an empty last page
+			err = objects.ErrGarbled
+		}
+		if err = classify("listing the repository", err); errors.Is(err, ErrAbsent) {
+			return fmt.Errorf("there is no bucket %q; check the URL, or make the bucket first", s.Bucket)
+		}
+		for i := 0; i < len(page.Items) && err == nil; i++ {
+			err = visitKey(visit, s.Key, page.Items[i].Name, page.Items[i].Size)
+		}
+		if query.Set("pageToken", page.NextPageToken); err != nil || page.NextPageToken == "" {
+			return err
+		}
 	}
-	return cmp.Or(stopped, err)
 }
 
 func (s googleStore) Delete(ctx context.Context, key string) error {
-	return deleteError(key, rest.TransportError(s.objects.Delete(s.bucket, s.prefix+key).Context(ctx).Do()))
+	resp, err := s.send(ctx, http.MethodDelete, "", s.pathOf(key), nil, "", nil)
+	if err == nil {
+		resp.Body.Close()
+	}
+	return deleteError(key, err)
 }

@@ -30,7 +30,7 @@ func Open(ctx context.Context, rawURL string, o backend.Options) (Store, error) 
 	case "s3":
 		return openS3(ctx, location, o)
 	case "gs":
-		return openGoogle(ctx, location, o)
+		return openGoogle(location, o)
 	case "az":
 		return openAzure(location, o)
 	}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package tripwire
+
+// TimesWillShow is false wherever the kernel cannot say whether a file has a writer.
+func TimesWillShow(int) bool { return false }
