@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"mete/internal/doubt"
 	"mete/internal/publish"
 	"mete/internal/repo"
 	"mete/internal/source"
@@ -21,6 +22,7 @@ type publishFlags struct {
 	repositoryFlags
 	publish.Options
 	cut    sealFlags
+	allow  []string
 	dryRun bool
 }
 
@@ -69,13 +71,16 @@ The repository remembers --peers and --chunk-size for the next release.`,
 	// Off, since it reads the whole folder each night, and finds only what the disk has done to a file behind the kernel's back.
 	// Give it after a repair of the file system. See journal/repository.md.
 	f.BoolVar(&p.Rehash, "rehash", false, "read every file, even one that the kernel shows nobody has written to since the last publish")
+	f.StringSliceVar(&p.allow, "allow", nil, "with the `KIND` unmounted, publish although a disk that the last release had files on is away")
 	p.cut.register(f)
 	p.repositoryFlags.register(f)
 	return cmd
 }
 
-func (p *publishFlags) check(cmd *cobra.Command, dir, rawURL string) error {
-	if p.Name == "" {
+func (p *publishFlags) check(cmd *cobra.Command, dir, rawURL string) (err error) {
+	if p.Allow, err = doubt.Parse(p.allow); err != nil {
+		return usageError{err}
+	} else if p.Name == "" {
 		return usagef("--as NAME is needed")
 	} else if err := repo.CheckName(p.Name); err != nil {
 		return usagef("--as: %w", err)
@@ -109,7 +114,7 @@ func (p *publishFlags) showResult(w io.Writer, r publish.Result) error {
 	if !r.Current {
 		next = fmt.Sprintf("To point the fleet at it, run 'mete release URL %s'.", p.Name)
 	}
-	_, err := fmt.Fprintf(w, "Published %s: %s, of which %s was uploaded.\nIts digest is %s.\n%s\n", p.Name, contents(r.Release), size(r.Uploaded), r.Release.Digest, next)
+	_, err := fmt.Fprintf(w, "Published %s, which has %s, by uploading %s.\nIts digest is %s.\n%s\n", p.Name, contents(r.Release), size(r.Uploaded), r.Release.Digest, next)
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path"
 	"slices"
 
 	"mete/internal/dataset"
@@ -61,21 +60,12 @@ func (s *sealer) lastSeal() (*seal.Last, error) {
 
 // checkMounts notes the tree's mount points in the subject, and refuses it if a disk of the last seal is away.
 func (s *sealer) checkMounts(l source.Listing, subject *seal.Subject) error {
-	mounted := map[string]bool{}
-	if root, err := folder.NewRoot(s.from, true); s.from != "" && err == nil {
-		for _, f := range subject.Listed {
-			for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
-				if _, known := mounted[dir+"/"]; !known {
-					mounted[dir+"/"] = root.IsMount(dir + "/")
-				}
-			}
-		}
+	mounts := slices.DeleteFunc(slices.Clone(l.Mounts), func(prefix string) bool { return prefix == "" })
+	if s.from != "" {
+		mounts = append(mounts, folder.MountsAbove(s.from, subject.Listed)...)
 	}
-	for _, prefix := range l.Mounts {
-		mounted[prefix] = prefix != ""
-	}
-	maps.DeleteFunc(mounted, func(_ string, is bool) bool { return !is })
-	subject.Mounts = slices.Sorted(maps.Keys(mounted))
+	slices.Sort(mounts)
+	subject.Mounts = slices.Compact(mounts)
 	dead := l.DeadLinks
 	if s.folder != nil {
 		dead = slices.Concat(dead, s.folder.Dead)

@@ -8,7 +8,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/digest"
 	"mete/internal/repo"
-	"mete/internal/seal"
 )
 
 // A Change is a file, a link or an empty folder that differs from the current release in more than its time.
@@ -72,11 +71,7 @@ type base struct {
 }
 
 func (r *Repository) readBase(ctx context.Context, s *state, b *base) error {
-	sealed, err := r.readMeta(ctx, s, s.Current.Seal)
-	if err != nil {
-		return err
-	}
-	last, err := seal.ParseLast(sealed)
+	last, err := r.readSeal(ctx, s, *s.Current)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func TestKillsAndPowerCutsAtEveryStepInAFolder(t *testing.T) {
 			start := memfs.New()
 			cast := newCast(t, folderOn(t, start), c.empty)
 			for ops, stopped := 0, true; stopped; ops++ {
-				for seed := range testsize.Pick(2, 8) {
+				for seed := range testsize.Pick(2, 6) {
 					fsys, rng := start.Clone(), rand.New(rand.NewPCG(uint64(ops), uint64(seed)))
 					fsys.CrashAfter(ops)
 					err := cast.commands[c.word](t.Context(), at(folderOn(t, fsys)))

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/doubt"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
 )
@@ -24,6 +25,7 @@ type Options struct {
 	CopyUnsafeLinks bool
 	// Rehash reads every file, whatever Repository.Memo has.
 	Rehash bool
+	Allow  doubt.Set
 	// Peers and ChunkSize are 0 for those of the last release. PieceSize is 0 for one that suits them.
 	Peers, ChunkSize, PieceSize int
 }
@@ -77,6 +79,9 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 		return nil, nil, s.readOnly
 	}
 	t, err := r.scan(o)
+	if err == nil && !o.Allow.Has(doubt.Unmounted) {
+		err = r.checkDisks(ctx, t, s)
+	}
 	if err == nil {
 		err = r.hash(ctx, t, o, s.list.Cut)
 	}
@@ -292,7 +297,7 @@ func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, n
 		}
 	}
 	if entered != nil {
-		l.Cut = t.cut
+		l.Cut, l.Mounts = t.cut, t.subject.Mounts
 	}
 	if guarded { // so the name is settled, and other uploads of it are of no use
 		l.Unfinished = slices.DeleteFunc(l.Unfinished, named(name))

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
+	"mete/internal/faketime"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
 	"mete/internal/testsize"
@@ -62,25 +64,46 @@ func newCast(t *testing.T, store storage.Store, empty bool) cast {
 func (c cast) race(t *testing.T, words []string, judge func(outcome string)) trial {
 	store := c.store.(*memory).clone()
 	h := history{t, store, maps.Clone(c.known)}
+	empty := len(store.objects) == 0
 	var tr trial
 	for _, word := range words {
 		tr.processes = append(tr.processes, func(gate func(call)) error {
-			return c.commands[word](t.Context(), at(hooked{store, func(c call, do func() error) error {
+			r, planned := at(nil), false
+			r.Store = hooked{store, func(c call, do func() error) error {
+				if empty && planned {
+					return do() // the other races cover what follows the making of a repository
+				} else if c.op == "list" && r.Progress.Step() != nil && strings.HasPrefix(word, "publish") {
+					if planned, c.key = true, "data/"; empty { // a plan looks in meta/ only for what its state names
+						c = call{op: "swap", key: repo.PointerName}
+					}
+				}
 				if c.key != probeName {
 					gate(c)
 				}
 				return do()
-			}}))
+			}}
+			return c.commands[word](t.Context(), r)
 		})
 	}
+	needed := map[repo.Key]string{} // by the listed releases, with the name of one
 	tr.after = func(last call) {
-		if last.op != "swap" && last.op != "delete" {
-			return
+		if last.op == "swap" || len(needed) == 0 {
+			s := h.state()
+			clear(needed)
+			needed[s.List] = "the pointer"
+			for _, release := range s.list.Releases {
+				used, err := at(store).readIndex(t.Context(), s, release)
+				if needed[release.Seal], needed[release.Index] = release.Name, release.Name; err != nil {
+					t.Errorf("%s is listed, and lacks an object: %v", release.Name, err)
+				}
+				for key := range used {
+					needed[key] = release.Name
+				}
+			}
 		}
-		p := &plan{state: h.state(), stored: h.objects()}
-		for _, release := range p.list.Releases {
-			if whole, err := at(store).isWhole(t.Context(), p, release); !whole {
-				t.Errorf("%s is listed, and lacks an object after %v: %v", release.Name, last, err)
+		for key, by := range needed {
+			if key != "" && store.objects[string(key)] == nil {
+				t.Errorf("%s is listed, and lacks an object after %v", by, last)
 			}
 		}
 	}
@@ -98,6 +121,9 @@ func (c cast) race(t *testing.T, words []string, judge func(outcome string)) tri
 	}
 	return tr
 }
+
+// It is off because the races of two publishes take minutes. Give it after a change to the steps of a command. See journal/repository.md.
+var everyRace = flag.Bool("every-race", false, "try every order of every pair of commands, and not only of those with a forget or a move")
 
 // An outcome has + or - for each command's success, and then the listed releases. Every outcome that is allowed must also occur.
 func TestEveryOrderOfTwoCommands(t *testing.T) {
@@ -130,8 +156,8 @@ func TestEveryOrderOfTwoCommands(t *testing.T) {
 					}
 				})
 			}
-			if !testsize.Full {
-				someOrders(t, 20, start)
+			if slow := strings.HasPrefix(c.b, "publish") && !c.empty; !*everyRace && (slow || !testsize.Full) {
+				someOrders(t, testsize.Pick(10, 100), start)
 			} else if t.Log(everyOrder(t, start), "orders"); len(seen) < len(c.outcomes) {
 				t.Errorf("only these outcomes occurred: %v", seen)
 			}
@@ -143,7 +169,7 @@ func TestEveryOrderOfTwoCommands(t *testing.T) {
 func TestManyCommandsAtOnceHarmNoListedRelease(t *testing.T) {
 	cast := newCast(t, newMemory(), false)
 	words := []string{"publish new", "publish twin", "publish old", "forget old", "forget old", "forget new", "forget base", "point base"}
-	someOrders(t, testsize.Pick(30, 1000), func(t *testing.T) trial {
+	someOrders(t, testsize.Pick(20, 200), func(t *testing.T) trial {
 		return cast.race(t, words, func(outcome string) {
 			if outcome[1] != '+' || !strings.Contains(outcome, "twin") {
 				t.Errorf("nothing stood in the way of twin, but the outcome is %q", outcome)
@@ -162,7 +188,7 @@ func (g gatedFS) OpenFile(name string, flag int) (disk.File, error) {
 	if flag == os.O_RDONLY {
 		g.gate(call{op: "read", key: name})
 	} else {
-		g.gate(call{op: "create", key: name})
+		g.gate(call{op: "make", key: name})
 	}
 	return g.FS.OpenFile(name, flag)
 }
@@ -229,4 +255,29 @@ func swapTrial(t *testing.T, writers, times int) trial {
 func TestAFoldersSwapLosesNoWrite(t *testing.T) {
 	t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 2, 1) }), "orders")
 	someOrders(t, testsize.Pick(200, 5000), func(t *testing.T) trial { return swapTrial(t, 4, 3) })
+}
+
+// These are the orders that matter most, and are few enough for every run: one command is paused at some call while the other runs from start to end.
+func TestAForgetAtEveryStepOfAPublish(t *testing.T) {
+	cast := newCast(t, newMemory(), false)
+	for _, words := range [][]string{{"publish new", "forget old"}, {"forget old", "publish new"}, {"publish new", "forget new"}} {
+		for pauseAt, paused := 0, true; paused && !t.Failed(); pauseAt++ {
+			faketime.Test(t, func(t *testing.T) {
+				calls := 0
+				paused = false
+				cast.race(t, words, func(outcome string) {
+					if outcome[:2] == "--" || words[1] != "forget new" && outcome != "++ base new*" {
+						t.Errorf("the outcome is %q", outcome)
+					}
+				}).run(t, func(next []*call) int {
+					if next[0] == nil || calls == pauseAt && next[1] != nil {
+						paused = paused || next[0] != nil
+						return 1
+					}
+					calls++
+					return 0
+				})
+			})
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/cryptotest"
@@ -78,15 +79,16 @@ func (s *schedule) next() (next []*call) {
 	return next
 }
 
-// conflict reports whether the order of two calls could matter.
+// conflict reports whether the order of two calls could matter. A listing's key is the prefix of the names that its caller looks for.
 func conflict(a, b call) bool {
-	looks := func(c call) bool { return c.op == "read" || c.op == "list" }
-	changesNames := func(c call) bool { return !looks(c) && c.op != "swap" }
+	if b.op == "list" {
+		a, b = b, a
+	}
 	switch {
-	case looks(a) && looks(b):
+	case a.op == "list":
+		return b.op == "delete" || b.op != "read" && b.op != "list" && strings.HasPrefix(b.key, a.key) && (b.op != "swap" || a.key == "")
+	case a.op == b.op && (a.op == "read" || a.op == "delete" || a.op == "create"): // an object's key stands for its bytes
 		return false
-	case a.op == "list" || b.op == "list":
-		return changesNames(a) || changesNames(b) || a.also != "" || b.also != ""
 	}
 	return a.key == b.key || a.key == b.also || a.also == b.key || a.also != "" && a.also == b.also
 }

@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,8 +14,10 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
+	"mete/internal/doubt"
 	"mete/internal/repo"
 	"mete/internal/seal"
+	sourcefolder "mete/internal/source/folder"
 )
 
 // defaultPeers is the size of the fleet that a new repository cuts its pieces for.
@@ -60,11 +63,39 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	if t.release.Files == 0 {
 		return nil, fmt.Errorf("%s has no files; check that its file system is mounted", o.Dir)
 	}
+	t.subject.Mounts = sourcefolder.MountsAbove(o.Dir, t.subject.Listed)
 	r.warnOf(slices.DeleteFunc(slices.Clone(folder.Skipped), func(name string) bool { return dataset.HasName(t.subject.Listed, name) }),
 		"some entries are left out, since they are not files, folders or links that lead to any")
 	r.warnOf(folder.Outward, "some links may lead out of the folder, and nodes get them as links; to publish what they lead to, add --copy-unsafe-links")
 	r.warnOf(folder.Unseen, "some folders behind links lead in a circle, and are left out")
 	return t, nil
+}
+
+// checkDisks refuses a tree that lacks files of the last release because their disk is away. Every node would delete them.
+func (r *Repository) checkDisks(ctx context.Context, t *tree, s *state) error {
+	releases := s.list.Releases
+	if len(releases) == 0 || len(t.folder.Dead) == 0 && slices.Equal(s.list.Mounts, t.subject.Mounts) {
+		return nil
+	}
+	last, err := r.readSeal(ctx, s, releases[len(releases)-1])
+	if err == errOvertaken || errors.Is(err, repo.ErrDamaged) { // nothing says what that release had
+		return nil
+	} else if err != nil {
+		return err
+	} else if i := slices.IndexFunc(t.folder.Dead, last.Followed); i >= 0 {
+		return doubt.Unmounted.Refuse(fmt.Errorf("the link %q now leads to nothing, and the last release has what it led to; mount its disk", t.folder.Dead[i]))
+	} else if away := last.Unmounted(t.subject); away != "" {
+		return doubt.Unmounted.Refuse(fmt.Errorf("files are missing below %q, where a file system is no longer mounted, or is now empty; mount it", away))
+	}
+	return nil
+}
+
+func (r *Repository) readSeal(ctx context.Context, s *state, release repo.Release) (*seal.Last, error) {
+	sealed, err := r.readMeta(ctx, s, release.Seal)
+	if err != nil {
+		return nil, err
+	}
+	return seal.ParseLast(sealed)
 }
 
 func (r *Repository) warnOf(names []string, warning string) {

@@ -89,6 +89,8 @@ type List struct {
 	Catalogs []Key `json:"catalogs,omitempty"`
 	// Cut is how the last release was cut up.
 	Cut Cut `json:"cut,omitzero"`
+	// Mounts are the folders of the last release that were mount points on its publisher's machine. Each ends in "/".
+	Mounts []string `json:"mounts,omitempty"`
 	// Write is that of the pointer which first named this list.
 	Write string `json:"write"`
 }

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/event"
+)
+
+func TestTheManualsPageOnReleasesWorksAsWritten(t *testing.T) {
+	if _, err := exec.LookPath("jq"); err != nil {
+		t.Skip(err)
+	}
+	r := newReader(t, "/srv/www/ref", "$HOME/www/ref")
+	step := func(words string) string { return r.quote("releases.md", words) }
+	r.on("alpha", `mkdir -p ref/fasta ref/'a b'/nothing; cd ref; seq 90000 >fasta/genome.fa; : >empty; echo tool >-tool; chmod 750 ./-tool fasta
+		seq 3000 >$'back\\slash\ttab %s\nnewline\n'; echo dot >.hidden; ln -s $'odd\ttarget' link; ln -s -- -tool dash; cd ..`,
+		"mete publish ./ref /srv/www/ref/ --as 2027-01-08; echo more >ref/more", step("--peers 800"), "cp -a ref published; rm ref/more",
+		step("mete release /srv/www/ref/ 2027-01-08"), step("--to 'n[1-2]'"), step("--forget 2027-01-08"))
+	r.on("alpha", step("list=$(fetch"), step("bytes $(awk"), "cmp genome.fa published/fasta/genome.fa", step("tac index.tsv"),
+		`diff -r --no-dereference published "$name"`,
+		`describe() (cd "$1"; find . -type f -printf '%p %m %Ts\n' -o -printf '%p %m\n' | sort); diff <(describe published) <(describe "$name")`)
+	if _, err := exec.LookPath("b3sum"); err == nil {
+		r.on("alpha", `sum=$(cd "$name"; `+step("xargs -0r b3sum")+`)`, `fetch "$list" | grep "blake3:${sum%% *}"`)
+	}
+}
+
+func TestStageCopiesARelease(t *testing.T) {
+	f := serveOneFile(t)
+	check(t, os.Mkdir(filepath.Join(f.dir, "ref"), 0o755))
+	for _, name := range []string{"old", "new"} {
+		f.write("ref/notes", name)
+		spawn(t, f.dir, "publish-"+name, "publish", "ref", "./repo", "--as", name, "--chunk-size", "1000").exits(t, 0)
+	}
+	f.write("fake ssh", fakeSSH)
+	for release, want := range map[string]string{"current": "new", "old": "old"} {
+		p := f.start("stage-"+release, "stage", "./repo", "--release", release, "--out", release, "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--patience", "1h")
+		p.exits(t, 0)
+		for _, host := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"} {
+			if got, _ := os.ReadFile(filepath.Join(f.dir, host, release, "notes")); string(got) != want || hostEvents(p, event.Start)[host][0].Rule != "seal" {
+				t.Errorf("%s has %q for %s:\n%s", host, got, release, p.output())
+			}
+		}
+	}
+}
+
+// The repository in testdata was written by the first mete that had them, and must never be made anew. Every later mete reads it and adds to it.
+func TestARepositoryOfFormat1StillWorks(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	archive, err := filepath.Abs("testdata/repository-1.tar.gz")
+	check(t, err)
+	shell(t, `set -e; cd '%s'; umask 022; tar -xpzf '%s'
+		for name in mon tue; do mete get ./repo --release $name --out got-$name; diff -r --no-dereference $name got-$name; done
+		mete publish mon ./repo --as mon
+		mete publish tue ./repo --as wed --json | grep '"uploaded":0}'
+		if mete publish tue ./repo --as sun; then exit 1; fi
+		for name in mon tue killed; do mete release ./repo --forget $name; done
+		mete get ./repo --release current --out got; diff -r --no-dereference tue got`, dir, archive)
+}
