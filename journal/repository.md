@@ -1,0 +1,79 @@
+# A repository of releases
+
+[The design page](../docs/design/repository.md) has the format as it stands. This entry has the choices behind it.
+
+## The problem
+
+An operator had no way to publish in one step, to name a release or to go back, and each node had to guess the release from listings, ETags and times.
+A repository lets the publisher say what the release is. It is also the only copy of old releases, so no kill, pause or race may harm one, and no timeout may decide anything.
+
+## Deleting beside a publish
+
+A store can make a write depend on the object's own version. It cannot make a delete depend on another object. So a `--forget` that has decided
+to delete an object can be paused for a week, and do it then.
+
+| Option | Why not, or why |
+|---|---|
+| A lock or a lease | A lock outlives a killed holder, and a lease is a timeout. |
+| A grace period before objects are deleted | A timeout again. |
+| Keys of content alone, with a list of doomed keys that a publish must avoid | The bytes need some other key meanwhile, and the list can never be cut, since the deleter may only be paused. |
+| Random keys | Safe, but a killed publish could not find what it had uploaded without a record of its own. |
+| **Keys of content and an epoch, which each forget draws anew** | A doomed key is never wanted again, and nothing need be remembered. |
+
+With the epoch alone, a publish that meets a forget would have to upload everything again, and a nightly forget could starve a publish of several days.
+So a publish first enters its release as unfinished, and a forget treats that as any other release. The cost is a second write of the pointer, and that all files
+are hashed before any is uploaded. That order also gives `--dry-run`, an exact progress bar, and the refusal of a taken name before any upload.
+
+The epoch was first a counter, and a forget deleted whatever had a lower one. But a repository that is deleted and made anew starts the counter again, under a forget
+that may still be paused. A random epoch needs no order if the forget lists the store *before* its write.
+
+Two mistakes were caught while writing it. A writer that loses the race must not delete the list that it made, since the "failure" may be a lost answer to a write that
+happened. And a forget that is run again must begin a new epoch too, though it removes no release, as an unfinished entry may have gone since the last one.
+
+## A conditional write in a folder
+
+The pointer must be a plain file, for web servers. A log of exclusive links with the pointer as a copy fails, because a paused writer can rename an old copy over a newer one.
+`flock` blocks behind a paused holder. In a first design, whoever found a claim taken finished its holder's rename. That is safe, but a `--forget` could then move the fleet to
+a release whose publisher had been killed days before, and the claims had to stay for ever. Deleting the holder's staged file has neither fault.
+
+## Small files
+
+An object for each file would be a million requests and, in a folder, a million syncs. Bundles make that 500. What they cost:
+
+- **The bill.** A file that straddles a chunk of its bundle would be billed a chunk more than mete counts. So files are aligned, and later small files fill the gaps.
+  With sizes spread evenly from 1 to 4,000 bytes, 2.0 GB of files made 2.0 GB of bundles. Files of just over one chunk waste nearly half.
+- **Forgotten bytes** stay while a neighbour is in use. A release stops using a bundle that is three quarters dead. It judges by all listed releases and not by itself, so
+  that nothing is uploaded twice unless something has been forgotten.
+
+The threshold of 128 KiB is a judgement, and was not tuned.
+
+## Knowing what the repository has
+
+An index with a hash for each file would be 40 MB for a million files, and a publish would have to read that of every release. Catalogs have each content once: 37 MB in all,
+and 0.4 MB more for a night of 1%. The index without hashes is 11 MB, and the seal is 56 MB.
+
+## Google's client
+
+| Client | Program | Memory of `mete version` |
+|---|--:|--:|
+| None | 36.1 MB stripped, 49 MB not | 21 to 23 MB |
+| `google.golang.org/api/storage/v1` | 42.5 MB stripped | 27 MB |
+| `cloud.google.com/go/storage` | 87 MB, not stripped | 42 MB |
+
+Every node would pay that, and `stage` sends the program to each host. The second was built and then removed. The five requests are now made directly, over the client
+that reads use. Google takes parts in parallel only as objects that are then composed. S3 and Azure use their own libraries' uploaders.
+
+## Speed
+
+To be measured with `bench/publish.sh`.
+
+## For the next steps
+
+- **Runs of moved bytes and changed names** can be further sections of the seal, before its padding. Fingerprints can be another object in `meta/`, named by a new field of the release.
+  `state.metaKeys` must then return that key. Older writers refuse a repository with the new field, and older readers pass over it.
+- **A node buys 24 MB of listing for a million files,** each night. About 10 MB is each file's version, which its place makes redundant.
+- **A node asks for each small file by itself,** though the files of a pack mostly lie side by side in one bundle. One range for the run would save most requests.
+- **A changed large file is stored whole.** A place could become a list of runs, at the price of a longer recovery recipe and a new format.
+- **The parts of a killed upload are not used again.** S3 and Azure can list them.
+- **The repository is listed in one stream.** With a million objects that is a thousand requests in a row. The 256 folders of `data/` could be listed side by side.
+- Not tried: any real cloud, NFS, and a publisher on macOS.
