@@ -13,3 +13,12 @@
 **Kin.** `--seal` lists nothing, so there the folder still arrived open. A peer that reads a path now looks at each sealed
 folder's mode, at one `stat` each (`TestAFolderOfAPathThatIsClosedAfterSealingArrivesClosed` in internal/fleettest).
 A web server is sent only ranged reads under `--seal`, so for that, and for files, the seal's modes stand.
+
+**`mete vault` (narrowed, and open).** The first attempt sent every web server one HEAD, and ignored its failure. That closed the folder at every peer, but
+broke the promise that a sealed sync asks for bytes alone: three tests in cmd/mete/manifest_test.go failed. So a peer now asks only a server that has
+shown itself to be `mete vault` in the answer to a read. It asks just before it publishes, about one file in each folder, and notes for later runs that it may
+(`TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed`).
+
+**Left.** A peer that has never had an answer from the vault cannot know that it may ask
+(`TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing`, which is expected to fail). Peers could tell each other, at the cost of a new message.
+A peer whose vault is down goes by the seal, and an idle agent learns of a closing only at its next sync.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -33,23 +31,6 @@ func TestOneOddAnswerEndsNoGet(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		p, data, seal := f.Peers[0], filepath.Join(f.Dir, DataName), filepath.Join(f.Dir, "seal")
-		f.Vault.Put("private/a", Chunks(2, "a"))
-		f.Must(os.Chmod(filepath.Join(data, "private"), 0o755))
-		f.Mete("seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
-		f.Must(os.Chmod(filepath.Join(data, "private"), 0o700))
-		p.Get("--seal", seal).AwaitExit(0)
-		info, err := os.Stat(filepath.Join(p.Out, "private"))
-		var broken error
-		if f.Must(err); info.Mode().Perm() != 0o700 {
-			broken = errors.New("the folder has the seal's mode")
-		}
-		knownbug.Expect(f.T, "seal-reopens-closed-folder", broken)
-	})
 }
 
 func TestOneSmallObjectMayBeListedWithAnotherTime(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -150,6 +151,21 @@ func TestDamagedRecordsOfAccessOpenNothing(t *testing.T) {
 	}
 }
 
+func TestARuleOpensNoVersionWithoutGrantsBeyondItsSource(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.release("B")
+		folders, _ := k.kept()
+		k.again(func() {
+			k.Must(os.Remove(state.Granted.In(state.Dir(folders[0]))))
+			k.override("** mode=777\n")
+			k.turnTo("A")
+		})
+		if k.modeOf("db")&0o133 != 0 {
+			k.Errorf("it has mode %v", k.modeOf("db"))
+		}
+	})
+}
+
 func TestABadLineStopsTheSyncUntilItIsCorrected(t *testing.T) {
 	runKeeper(t, nil, func(k keeper) {
 		k.override("db mode=600\n")
@@ -162,5 +178,53 @@ func TestABadLineStopsTheSyncUntilItIsCorrected(t *testing.T) {
 		if k.override("db mode=400\n"); !Until(func() bool { return k.shown() == "C" }) || k.modeOf("db") != 0o400 {
 			k.Errorf("once corrected it shows %q, with mode %v", k.shown(), k.modeOf("db"))
 		}
+	})
+}
+
+func TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, data, seal := f.Peers[0], filepath.Join(f.Dir, DataName), filepath.Join(f.Dir, "seal")
+		folders := map[string]fs.FileMode{"": 0o750, "open": 0o750, "private": 0o700, "open/inner": 0o710}
+		for _, name := range []string{"open/a", "open/inner/deep/a", "private/a"} {
+			f.Vault.Put(name, Chunks(2, name))
+		}
+		for name := range folders {
+			f.Must(os.Chmod(filepath.Join(data, name), 0o755))
+		}
+		f.Mete("seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		for name, mode := range folders {
+			f.Must(os.Chmod(filepath.Join(data, name), mode))
+		}
+		for run := range 2 { // the second reads nothing
+			p.Get("--seal", seal).AwaitExit(0)
+			for name, mode := range folders {
+				info, err := os.Stat(filepath.Join(p.Out, name))
+				if f.Must(err); info.Mode().Perm()&^mode != 0 {
+					f.Errorf("after run %d, %q has mode %v", run, name, info.Mode())
+				}
+			}
+		}
+	})
+}
+
+func TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data, seal := filepath.Join(f.Dir, DataName), filepath.Join(f.Dir, "seal")
+		f.Vault.Put("private/a", Chunks(1, "a"))
+		f.Must(os.Chmod(filepath.Join(data, "private"), 0o755))
+		f.Mete("seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		f.Must(os.Chmod(filepath.Join(data, "private"), 0o700))
+		for _, p := range f.Peers {
+			p.Get("--seal", seal)
+		}
+		var broken error
+		for _, p := range f.Peers {
+			p.AwaitDone()
+			info, err := os.Stat(filepath.Join(p.Out, "private"))
+			if f.Must(err); info.Mode().Perm() != 0o700 {
+				broken = fmt.Errorf("%s has the folder with mode %v", p.Name, info.Mode())
+			}
+		}
+		knownbug.Expect(f.T, "seal-reopens-closed-folder", broken)
 	})
 }

@@ -33,6 +33,8 @@ type grant struct {
 	Capped bool // see overrides.Entry
 	// Source is the last mode that the source gave, or 0.
 	Source fs.FileMode
+	// Assumed means that the source's mode is not on record. Source is then the entry's own mode, so that no rule opens it too far.
+	Assumed bool
 	// ReadOnly marks a file that has lost its write bits because versions share it. Its successors stay read-only.
 	ReadOnly bool
 
@@ -53,7 +55,7 @@ func grantFormat(c *sorted.Coder, g, before *grant) {
 		*g = like
 		return
 	}
-	for _, flag := range []*bool{&g.Folder, &g.Capped, &g.ReadOnly, &g.Unknown} {
+	for _, flag := range []*bool{&g.Folder, &g.Capped, &g.Assumed, &g.ReadOnly, &g.Unknown} {
 		c.Flag(flag)
 	}
 	sorted.Number(c, &g.Source, before.Source)
@@ -80,6 +82,24 @@ func (g grant) source() dataset.File {
 		return dataset.File{Mode: fs.ModeDir | g.Source}
 	}
 	return dataset.File{Mode: g.Source}
+}
+
+// withSource takes the mode that the source gives today, or 0. Then the last one stands, unless that was only assumed and none is to come.
+func (g grant) withSource(mode fs.FileMode, final bool) grant {
+	if mode != 0 || g.Assumed && final {
+		g.Source, g.Assumed = mode, false
+	}
+	return g
+}
+
+// unassumed returns the grant with only what is certain of the source's mode: whether the entry is a program.
+func (g grant) unassumed() grant {
+	if g.Assumed && !g.Folder && g.Source&disk.OwnerExec != 0 {
+		g.Source = fs.ModePerm
+	} else if g.Assumed {
+		g.Source = 0
+	}
+	return g
 }
 
 // fit returns the mode that the entry gets if the operator allows perm.
@@ -139,7 +159,7 @@ func accessOf(fsys disk.FS, path string, info disk.Info) (disk.Access, error) {
 }
 
 // grantsFormat is the head of a table of grants.
-const grantsFormat = "grants 1\n"
+const grantsFormat = "grants 2\n"
 
 func newGrants() *sorted.Map[grant] { return sorted.NewMap(grantFormat) }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -106,7 +105,7 @@ func (p *accessPlan) openLast() error {
 	if p.last, err = last.standing(rules); err != nil {
 		return err
 	}
-	p.last.borrowed = borrowed
+	p.last.borrowed, p.last.ofJob = borrowed, true
 	if _, p.lastAt, err = disk.Stat(p.fs, last.out); !p.lastAt {
 		if last.out == p.out && p.policy.Overrides == nil && !p.repair { // the output is made like any new file
 			p.last.grants, p.last.unsaved = newGrants(), false
@@ -151,7 +150,7 @@ func (p *accessPlan) keep(fsys disk.FS, file int, mark uint64) bool {
 	if found = markOf(info) == mark && found; !found || g.Unknown || g.Folder || g.ID != info.ID {
 		return false
 	}
-	g.Source = cmp.Or(p.sourceMode(name, false), g.Source)
+	g = g.withSource(p.sourceMode(name, false), true)
 	asLeft := info.Perm == g.Left.Perm && info.Owner == g.Left.Owner && info.Group == g.Left.Group
 	if !asLeft || !g.has(g.due(name, p.last.rules.Rules)) || p.last.out != p.out && !g.ReadOnly {
 		return false
@@ -188,7 +187,7 @@ func (p *accessPlan) indexLast() {
 	p.withheldByID = sync.OnceValue(func() map[uint64]fs.FileMode {
 		byID := map[uint64]fs.FileMode{}
 		for name, g := range p.last.grants.All() {
-			if bits := p.last.rules.Apply(g.entry(name)).Perm &^ g.Left.Perm &^ g.Source; bits != 0 && g.Source != 0 && !g.Folder {
+			if bits := p.last.rules.Apply(g.entry(name)).Perm &^ g.Left.Perm &^ g.Source; bits != 0 && g.Source != 0 && !g.Assumed && !g.Folder {
 				byID[g.ID] = bits
 			}
 		}
@@ -219,7 +218,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info, ha
 	if err != nil {
 		return false, err
 	}
-	g.Source = cmp.Or(p.sourceMode(name, g.Folder), g.Source)
+	g = g.withSource(p.sourceMode(name, g.Folder), true)
 	due, ready := g.due(name, p.last.rules.Rules), true
 	if g.Left == have && g.has(due) {
 		due = have

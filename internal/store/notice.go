@@ -55,7 +55,7 @@ func (c *standing) notice(how scrutiny) error {
 	}
 	c.rules.Record(func(yield func(overrides.Observed) bool) {
 		for name, g := range c.grants.All() {
-			e := overrides.Observed{Entry: g.entry(name), Fit: g.fit}
+			e := overrides.Observed{Entry: g.entry(name), Fit: g.unassumed().fit}
 			if a, stated := allowed.Get(name); stated {
 				e.Stated = overrides.Changes(c.rules.Apply(e.Entry), a, g.Folder)
 			}
@@ -126,7 +126,9 @@ func (c *standing) observe(fsys disk.FS, how scrutiny, name string, g grant) (gr
 		allowed = c.observeTop(how, g, info, seen == before && recorded, allowed)
 	}
 	if seen.Perm&^have.Perm != 0 { // assume has added what the source withheld
-		g.Source = have.Perm & fs.ModePerm
+		g.Source, g.Assumed = have.Perm&fs.ModePerm, false
+	} else if g.Assumed {
+		g.Source = have.Perm&fs.ModePerm | needed(folder)
 	}
 	if have != g.Left {
 		g.Refused = 0
@@ -201,7 +203,7 @@ func (c *standing) assume(how scrutiny, name string, info disk.Info, have disk.A
 	if err != nil {
 		return grant{Unknown: true}, have, err
 	}
-	g := grant{Folder: info.Type.IsDir(), Base: plain(info.Type.IsDir())}
+	g := grant{Folder: info.Type.IsDir(), Base: plain(info.Type.IsDir()), Assumed: true}
 	g.ReadOnly = !g.Folder && info.Links > 1 && have.Perm&disk.AllWrite == 0
 	if r := c.receipt(); r != nil {
 		have.Perm |= r.owed(name, info, have)

@@ -2,13 +2,10 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 
-	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/overrides"
 	"mete/internal/state"
@@ -237,6 +234,11 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 
 // Refit has a copy that no job is working on follow the overrides, and the modes that only the policy has.
 func Refit(out string, p Policy) error {
+	h, err := newHome(disk.OS, out)
+	if h.policy = p; err != nil {
+		return err
+	}
+	late := h.askLateModes()
 	defer p.Overrides.lock()()
 	c, err := p.Overrides.open(out, p)
 	if c == nil {
@@ -245,7 +247,7 @@ func Refit(out string, p Policy) error {
 	if err := c.noticeIfInUse(scrutiny{final: true}); err != nil {
 		return err
 	}
-	return c.follow(p.sourceMode)
+	return c.follow(late.over(p.sourceMode))
 }
 
 // FilesFit reports whether the files of a copy agree with the modes that only the policy has.
@@ -261,38 +263,10 @@ func FilesFit(out string, p Policy) bool {
 	for name, mode := range p.Modes {
 		if g, _ := c.grants.Get(name); mode.IsRegular() && g.ID != 0 && !g.Folder {
 			was := g.due(name, c.rules.Rules)
-			if g.Source = cmp.Or(mode.Perm(), g.Source); g.due(name, c.rules.Rules) != was || !fits(g.Left.Perm, g.source()) {
+			if g = g.withSource(mode.Perm(), false); g.due(name, c.rules.Rules) != was || !fits(g.Left.Perm, g.source()) {
 				return false
 			}
 		}
 	}
 	return true
-}
-
-// withMode gives an entry the source's mode, if only the policy has that. The dataset need not list it.
-func (p Policy) withMode(f dataset.File) dataset.File {
-	if mode, known := p.Modes[f.Name]; known && mode.Type() == f.Mode.Type() {
-		f.Mode = mode
-	} else if f.Name == "" && f.Mode == fs.ModeDir {
-		f = topFolder(p.TopMode)
-	} else if f.Name == "" && f.Mode == 0 {
-		f.Mode = p.TopMode
-	}
-	return f
-}
-
-// A sourceMode returns the permissions that the source now gives to a file or folder, or 0 if it gives none.
-type sourceMode func(name string, folder bool) fs.FileMode
-
-func (p Policy) sourceMode(name string, folder bool) fs.FileMode {
-	f := grant{Folder: folder}.source()
-	f.Name = name
-	return p.withMode(f).Mode.Perm()
-}
-
-func (s *Store) sourceMode(name string, folder bool) fs.FileMode {
-	if file, listed := s.files.index.Find(name); listed && s.layout.Files[file].Mode.IsDir() == folder {
-		return s.policy.withMode(s.layout.Files[file]).Mode.Perm()
-	}
-	return s.policy.sourceMode(name, folder)
 }

@@ -22,6 +22,9 @@ type Policy struct {
 	TopMode fs.FileMode
 	// Modes has, by name, those of files and folders for which the dataset has none.
 	Modes map[string]fs.FileMode
+	// LateModes, if not nil, asks the vault for folders' modes that are newer than those, just before they are applied. The vault
+	// may be one that cannot be asked. known says that it has answered in an earlier run.
+	LateModes func(known bool) (modes map[string]fs.FileMode, top fs.FileMode, answered bool)
 	// Handover, if not nil, is from a store that this process has just closed at this output.
 	Handover *Handover
 	// SetAside, if not nil, is told where things were put that mete would not

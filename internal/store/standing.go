@@ -23,6 +23,8 @@ type standing struct {
 	grants *sorted.Map[grant]
 	// borrowed means that the copy follows another overrides file, so that its grants are only read.
 	borrowed bool
+	// ofJob means that follow is given all the source's modes, and not only the policy's.
+	ofJob bool
 	// interrupted means that a move was cut short, and may have left a read-only folder writable.
 	interrupted bool
 
@@ -174,7 +176,7 @@ func (c *standing) review(name string, g grant, modes sourceMode) (next grant, d
 	if g.Unknown {
 		return g, due, false
 	} else if modes != nil {
-		g.Source = cmp.Or(modes(name, g.Folder), g.Source)
+		g = g.withSource(modes(name, g.Folder), c.ofJob)
 	}
 	due = g.due(name, c.rules.Rules)
 	asAllowed := c.rules.Apply(g.entry(name))
