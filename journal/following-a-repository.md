@@ -19,7 +19,8 @@ already, and then the roll-out's. The order is the same everywhere, so even a ne
 | Never stop a finished job | No extra reading, but the same memory, and a day of releases can be many |
 | Start one when a follower asks (taken) | The follower waits for a check, of five seconds at most, and for the read-back |
 
-Members that are still on the last release ask for it every night, so only followers count. The current release of a roll-out is always served, since members may need it.
+Nodes that are still on the last release call with its job every night. Counting only followers was tried, but those lag too, and in a fleet with no roster every caller is one.
+So a caller counts only if its greeting shows that it asked the vault for something else than this node did, as with `--release OLD`. The current release of a roll-out is always served, since members may need it.
 These jobs stop while a sync inherits from their folders.
 
 **`--prepare` is checked by reading.** Comparing change times would be cheaper, but misses a write through a mapping on tmpfs and one within a tick of the clock. Read-only hard links
@@ -31,4 +32,4 @@ do not stop root or a `chmod`, so under `--prepare` nothing is linked. Both cost
 
 - A follower cannot yet take a part of a release from a fleet that has the whole, since its choice of files is part of the job's ID.
 - A kept release is not served if its folder cannot host the present job as it stands, as after a change of `--rule`.
-- A new *member* takes the pointer's releases from its peers, but a member with `--release OLD` is not served on demand.
+- A change of times alone at a plain source is still set in the version in use at the next start, even if a job holds it.

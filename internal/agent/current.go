@@ -49,7 +49,7 @@ var useNote = state.Gob[use]("note-use")
 // record reads the record from the disk each time, since a restored backup replaces it together with the link.
 func (s *versions) record() (record, error) {
 	r, err := currentNote.Read(s.locked())
-	if last := s.recorded.Load(); disk.Missing(err) {
+	if last := s.recorded.Load(); disk.Missing(err) || s.unsaved.Load() {
 		r, err = *cmp.Or(last, &r), nil
 	}
 	if s.leadsTo(r.Next.version()) {
@@ -59,11 +59,15 @@ func (s *versions) record() (record, error) {
 	return r, err
 }
 
-// write replaces the record. If the disk is too full for that, only this process knows the record, as a stale one would pin the link.
-func (s *versions) write(r record) {
-	if s.recorded.Store(&r); currentNote.Write(s.locked(), r) != nil {
-		_ = currentNote.Remove(s.locked())
+// write replaces the record. If that fails, only this process knows the record until a later write succeeds.
+// The stale one is removed if it can be, since it would pin the link after a restart.
+func (s *versions) write(r record) error {
+	s.recorded.Store(&r)
+	err := currentNote.Write(s.locked(), r)
+	if s.unsaved.Store(err != nil); err != nil && currentNote.Remove(s.locked()) != nil {
+		return err
 	}
+	return nil
 }
 
 // chosen is the version that the agent last meant Current to lead to, or the zero version.
@@ -134,6 +138,9 @@ func (s *versions) follow() error {
 
 func (s *versions) followLocked() (record, error) {
 	r, err := s.record()
+	if err == nil && s.unsaved.Load() && s.check() == nil {
+		s.write(r)
+	}
 	current := s.current()
 	if err != nil || current.String() == r.Last || gone(s.path(current)) || s.check() != nil {
 		return r, err
@@ -202,8 +209,9 @@ func (s *versions) showLocked(c choice) error {
 		return err
 	}
 	r.Next = c
-	s.write(r)
-	if err := s.offer(v, true); err != nil {
+	if err := s.write(r); err != nil {
+		return err
+	} else if err := s.offer(v, true); err != nil {
 		return err
 	} else if err := s.replaceLink(Current, s.publicName(v)); err != nil {
 		return err

@@ -22,12 +22,12 @@ import (
 // This file serves the releases that a node keeps, beside the one that it syncs. Each is a job of its own, on the same port.
 //
 // Such a job must first read its version back, and needs memory for its list of files. So it starts only if the pointer
-// names its release, or once a follower has asked for it. It ends when the next sync begins, or when its version is pruned.
+// names its release, or once a peer has asked for it. It ends when the next sync begins, or when its version is pruned.
 // Only the goroutine of the running sync starts and stops these jobs.
 
 // keptJobs are the jobs of the kept releases, during one try at a sync.
 type keptJobs struct {
-	asked sync.Map // of job IDs that followers have asked for; true once the agent has acted on that
+	asked sync.Map // of job IDs that peers have asked for; true once the agent has acted on that
 
 	running map[version]*keptJob
 }
@@ -39,7 +39,7 @@ type keptJob struct {
 	host    *mesh.Host
 	stop    func()
 	ended   chan struct{}
-	// needed says that the job is to run even if no follower has asked for its ID.
+	// needed says that the job is to run even if no peer has asked for its ID.
 	needed bool
 }
 
@@ -48,9 +48,9 @@ func termsOf(j *job.Job, s *observation) string {
 	return fmt.Sprintf("%s %x %v %s %s %s", job.Version, j.Roster, j.Declaration, j.Rule, s.terms.Seed, s.terms.Selection.ID())
 }
 
-// noteStranger remembers the job of a follower that has called. The stranger may have any ID, so their number is bounded by the node's reports.
+// noteStranger remembers the job of a node that has asked for another release by its name. The node's reports of strangers are few, even among liars.
 func (k *keptJobs) noteStranger(e event.Event) {
-	if e.Role == event.Follower && e.ID != "" {
+	if e.ID != "" {
 		k.asked.LoadOrStore(e.ID, false)
 	}
 }

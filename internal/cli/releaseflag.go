@@ -47,6 +47,9 @@ func (r releaseFlag) in(vault source.Source, terms resolve.Terms) (source.Source
 	if r == "" {
 		return vault, terms
 	}
+	if r != repo.Current {
+		terms.NamedRelease = string(r)
+	}
 	release := repo.Reader{Vault: vault}.Follow(string(r))
 	return release, terms.ForRelease(release)
 }

@@ -372,3 +372,37 @@ func TestLocalFilesAreCarriedAsCopiesAndGoWithTheirVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestAFleetWithNoRosterServesAKeptRelease(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		r, nodes := releaser{Fleet: f}, f.Joiners(4)
+		r.publish("A", "A")
+		nodes[:3].Agent("--release", "current", "--members", "3")
+		r.reach("A", nodes[:3]...)
+		r.publish("B", "B")
+		r.reach("B", nodes[:3]...)
+		time.Sleep(time.Minute)
+		if r.Vault.TakeBill(); nodes[0].Count("serving a kept release")+nodes[1].Count("serving a kept release") > 0 {
+			f.Error("they read back a release that nobody needs")
+		}
+		nodes[3].Get("--release", "A", "--members", "3").AwaitExit(0)
+		r.expectNoData()
+	})
+}
+
+func TestANodeThatLagsNeitherStartsNorHidesARequestForAKeptRelease(t *testing.T) {
+	runReleases(t, 1, nil, func(r releaser) {
+		followers := r.Followers(2)
+		followers[0].Agent(r.flags...)
+		r.reach("A", followers[0])
+		followers[0].Stop()
+		followers[0].Agent(append(r.flags, "--hours", closedHours())...).Await(switchedEvent)
+		r.publish("B", "B")
+		r.Peers[0].Await(`"event":"mismatch"`)
+		if r.stayOn("B", r.Peers[0]); r.Peers[0].Count("serving a kept release") > 0 {
+			r.Error("it reads back a release that nobody needs")
+		}
+		followers[0].Stop()
+		followers[1].Get("--release", "A").AwaitExit(0)
+	})
+}

@@ -40,3 +40,8 @@ func (j *Job) OtherVersions(other wire.Terms) (tag string, only bool) {
 	}
 	return other[termVersions], len(j.SealPages) == 0
 }
+
+// OtherRequests reports whether two nodes are known to have asked the vault for different things.
+func OtherRequests(a, b wire.Terms) bool {
+	return a[termRequest] != "" && b[termRequest] != "" && !SameDataset(a, b)
+}

@@ -24,9 +24,9 @@ func (n *Node) stranger(e step.Stranger) {
 		}
 		reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or a hash for every file and --ignore-etags"
 	}
-	role := event.Member
-	if e.Peer == step.Follower {
-		role = event.Follower
+	mismatch := event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason}
+	if job.OtherRequests(e.Hello.Terms, n.job.Terms()) { // otherwise it is only ahead of this node, or behind it
+		mismatch.ID = fmt.Sprintf("%.16x", e.Hello.Job)
 	}
-	n.report(event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason, ID: fmt.Sprintf("%.16x", e.Hello.Job), Role: role})
+	n.report(mismatch)
 }

@@ -21,5 +21,5 @@ func request(src source.Source, l Listing, t Terms, seats bool) string {
 	if !seats {
 		host = ""
 	}
-	return cmp.Or(t.Dataset, host) + "/" + path + " " + t.Selection.ID()
+	return cmp.Or(t.Dataset, host) + "/" + path + " " + t.Selection.ID() + t.NamedRelease
 }
