@@ -14,6 +14,7 @@ The figures are from the testers' checks: three peers and a mock store on one bu
   An error with no request behind it lies in the credentials, and is final unless they have worked before.
 - A Google machine with no service account counts as anonymous. `METE_GCS_ANONYMOUS` is for credentials that exist and cannot work.
 - Impersonation asks for `cloud-platform` for both accounts, since the library has one scope. To narrow the second would take our own copy of that exchange.
+- Azure's SDK reports a missing federated token as it does an outage, so mete looks at that file itself. That was read from the SDK's code, and tested only with a fake issuer.
 - `HF_PROFILE` is not read. The Hub's client, in the version of `_auth.py` that I opened, does not read it either.
 
 ## A file that nobody may read
@@ -43,11 +44,12 @@ A confirming `HEAD` is the same each time, so [a stale copy of its answer](repea
 | **Follow it with a twin that must get 412** | Chosen. If the first answer was a copy, the real one comes in the twin's place |
 
 The twin costs a request where the connection cost a handshake. Only two different stale answers in a row, in their first order, would defeat it.
-With twins alone, the peers opened 48 to 61 connections for 80 MB, where a NAT with 64 ports had stopped them. Ranges of one file now also share a confirmation.
+With twins alone, the peers opened 48 to 61 connections for 80 MB, where a NAT with 64 ports had stopped them. Ranges of one file now also share a confirmation, which gave 30 to 41.
+On versitygw with `--keep-alive`, one peer copied 200 MB with 49 connections and 240 requests, where a45b5564 took 231 and 422.
 
 The new check in the suite showed that **every read from Azure opened a connection** (100 for 100 reads). Its SDK sends `x-ms-range`, so the guard took each read for the same request.
 
-A failure on a kept connection retires them all. After a NAT forgot its state, a change took 23 s to sync, where it had taken 65.
+A failure on a kept connection retires them all. After a NAT forgot its state, a change took 23 and 36 s to sync in two runs, where it had taken 65.
 `TCP_USER_TIMEOUT` would be sooner, but a fixed limit would cut off a slow link for good, which the doubling watchdog never does.
 
 ## Rate limits

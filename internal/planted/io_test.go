@@ -36,6 +36,8 @@ var outsideTheCore = []mutant{
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
 	{"a read confirmed by an earlier listing", "source/backend/shared.go", "call.began > moment && ", "",
 		"source/web.TestAListingConfirmsOnlyWhatArrivedBeforeIt", "overwritten was passed on"},
+	{"a read confirmed by a stale copy of an answer", "source/rest/lanes.go", " && twin.is(http.StatusPreconditionFailed)", "",
+		"source/rest.TestConfirmationsKeepTheirConnectionAndTakeNoStaleAnswer", "the answer is"},
 	{"a long range over chunks that were paid for", "pipeline/vault_queue.go", " && v.depot.Unpaid(run[n].Piece)", "",
 		"pipeline.TestALongRangeLeavesOutWhatHasBeenPaidFor", "by the requests"},
 	{"credentials sent by a shortcut", "source/rest/shortcut.go", "[]*http.Request{req}", "[]*http.Request{direct}",

@@ -25,6 +25,7 @@ import (
 const (
 	connectionEnv = "AZURE_STORAGE_CONNECTION_STRING"
 	accountEnv    = "AZURE_STORAGE_ACCOUNT"
+	federatedEnv  = "AZURE_FEDERATED_TOKEN_FILE"
 	// anonymousEnv, set to 1, reads a public container. It gains no speed. It is off so that
 	// missing credentials are an error that says so. See journal/cloud-sources.md.
 	anonymousEnv = "AZURE_STORAGE_ANON"
@@ -92,8 +93,17 @@ func (id *identity) GetToken(ctx context.Context, o policy.TokenRequestOptions) 
 		return token, nil
 	case asked && failed.RawResponse != nil:
 		err = objects.IssuerRefused(failed.RawResponse.StatusCode)
+	case !id.hadToken.Load() && lacksFederatedToken():
+		err = fmt.Errorf("%w: the file in %s cannot be read; check the pod's workload identity", backend.ErrDenied, federatedEnv)
 	case !asked && !id.hadToken.Load() && ctx.Err() == nil:
 		err = fmt.Errorf("%w: %v; run 'az login', or set %s, or %s=1 for a public container", backend.ErrDenied, err, connectionEnv, anonymousEnv)
 	}
 	return token, backend.Mark(fmt.Errorf("cannot get an Azure token: %w", err), backend.ErrNotSent)
+}
+
+// lacksFederatedToken reports a fault that the SDK does not tell from an outage of the issuer.
+func lacksFederatedToken() bool {
+	file := os.Getenv(federatedEnv)
+	_, err := os.ReadFile(file)
+	return file != "" && err != nil
 }

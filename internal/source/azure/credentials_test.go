@@ -43,3 +43,11 @@ func TestReadWithoutAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissingFederatedTokenIsFinal(t *testing.T) {
+	t.Setenv(federatedEnv, t.TempDir()+"/missing")
+	id := &identity{issuer: failingIssuer{&azidentity.AuthenticationFailedError{}}}
+	if _, err := id.GetToken(t.Context(), policy.TokenRequestOptions{}); !errors.Is(err, backend.ErrDenied) {
+		t.Error(err)
+	}
+}

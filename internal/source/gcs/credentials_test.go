@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -13,8 +14,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/oauth2/jws"
 
 	"mete/internal/source"
 	"mete/internal/source/gcs"
@@ -26,7 +25,9 @@ func google(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	switch token := r.Header.Get("Authorization"); {
 	case r.URL.Path == "/token":
-		claims, _ := jws.Decode(r.FormValue("assertion"))
+		var claims struct{ Scope string }
+		text, _ := base64.RawURLEncoding.DecodeString(strings.Split(r.FormValue("assertion"), ".")[1])
+		json.Unmarshal(text, &claims)
 		fmt.Fprintf(w, `{"access_token":%q,"expires_in":3600}`, claims.Scope)
 	case r.URL.Path == "/impersonate" && strings.HasSuffix(token, "/cloud-platform"):
 		fmt.Fprintf(w, `{"accessToken":"/devstorage.read_only","expireTime":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
