@@ -50,6 +50,25 @@ func (r releaser) point(args ...string) {
 
 func (r releaser) keeper(p *Peer) keeper { return keeper{r.Fleet, p, r.flags} }
 
+func (r releaser) pointer() []byte {
+	text, err := os.ReadFile(filepath.Join(r.repository(), repo.PointerName))
+	r.Must(err)
+	return text
+}
+
+// cachePointer has the vault serve whatever is stored in cached in place of the pointer.
+func (r releaser) cachePointer() (cached *atomic.Pointer[[]byte]) {
+	cached = new(atomic.Pointer[[]byte])
+	r.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+		if old := cached.Load(); old != nil && strings.HasSuffix(req.URL.Path, repo.PointerName) {
+			w.Write(*old)
+		} else {
+			vault.ServeHTTP(w, req)
+		}
+	})
+	return cached
+}
+
 func isOn(p *Peer, name string) bool {
 	current, err1 := os.Stat(filepath.Join(p.Out, "current"))
 	named, err2 := os.Stat(filepath.Join(p.Out, "releases", name))
@@ -254,16 +273,7 @@ func TestAnyMoveOfThePointerEndsAPin(t *testing.T) {
 func TestAnOlderPointerIsFollowedOnlyOnceItIsAllowed(t *testing.T) {
 	runReleases(t, 1, nil, func(r releaser) {
 		p := r.Peers[0]
-		var cached atomic.Pointer[[]byte]
-		r.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
-			if old := cached.Load(); old != nil && strings.HasSuffix(req.URL.Path, repo.PointerName) {
-				w.Write(*old)
-			} else {
-				vault.ServeHTTP(w, req)
-			}
-		})
-		old, err := os.ReadFile(filepath.Join(r.repository(), repo.PointerName))
-		r.Must(err)
+		cached, old := r.cachePointer(), r.pointer()
 		r.publish("B", "B")
 		r.reach("B", p)
 		cached.Store(&old)
@@ -393,16 +403,17 @@ func TestAFleetWithNoRosterServesAKeptRelease(t *testing.T) {
 func TestANodeThatLagsNeitherStartsNorHidesARequestForAKeptRelease(t *testing.T) {
 	runReleases(t, 1, nil, func(r releaser) {
 		followers := r.Followers(2)
-		followers[0].Agent(r.flags...)
-		r.reach("A", followers[0])
-		followers[0].Stop()
-		followers[0].Agent(append(r.flags, "--hours", closedHours())...).Await(switchedEvent)
+		cached, old := r.cachePointer(), r.pointer()
 		r.publish("B", "B")
+		r.reach("B", r.Peers[0])
+		cached.Store(&old)
+		followers[0].Agent(r.flags...)
 		r.Peers[0].Await(`"event":"mismatch"`)
 		if r.stayOn("B", r.Peers[0]); r.Peers[0].Count("serving a kept release") > 0 {
 			r.Error("it reads back a release that nobody needs")
 		}
 		followers[0].Stop()
+		cached.Store(nil)
 		followers[1].Get("--release", "A").AwaitExit(0)
 	})
 }
