@@ -30,7 +30,7 @@ Its readers exit in turn, until the rest lack the credit to read it, and wait.
 I do not know whether the real services check the range or the tier first. So the names that a listing shows as archived still get a `HEAD`, now on Azure too.
 At first every stranded peer asked so. Two mock servers counted that as a read, and a real meter might. So only a member asks, only after it has seen others exit,
 and a web server is first sent a `HEAD`, which it answers as it would a `GET`. A follower whose members have all left waits, as it would if they had crashed.
-My first range began at the file's size, which Azurite answers with 206. A peer to which all files are denied is not stopped, since a follower may need no reads.
+My first range began at the file's size, which Azurite answers with 206, and which may lie inside an object of a repository. It now begins at 2^50. A peer to which all files are denied is not stopped, since a follower may need no reads.
 The sweep asks about one file a second after the first hundred, so among a million lacking files it can take days to find one that no listing marks.
 
 ## Connections

@@ -2,7 +2,10 @@ package fleettest
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -36,4 +39,32 @@ func TestAFileThatNobodyMayReadStopsEveryPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnObjectOfARepositoryThatNobodyMayReadStopsEveryPeer(t *testing.T) {
+	Run(t, 6, func(f *Fleet) {
+		const text = "the closed file"
+		r := releaser{Fleet: f}
+		f.WriteFile("src/large", Chunks(releaseChunks, "large"))
+		f.Mete("publish", filepath.Join(f.Dir, "src"), r.repository(), "--as", "A", "--chunk-size", fmt.Sprint(ChunkSize))
+		f.WriteFile("src/small", []byte(text))
+		f.Mete("publish", filepath.Join(f.Dir, "src"), r.repository(), "--as", "B", "--chunk-size", fmt.Sprint(ChunkSize))
+		closed := "no object"
+		f.Must(filepath.WalkDir(r.repository(), func(path string, _ fs.DirEntry, err error) error {
+			if stored, _ := os.ReadFile(path); strings.Contains(string(stored), text) {
+				closed = filepath.Base(path)
+			}
+			return err
+		}))
+		f.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+			if strings.HasSuffix(req.URL.Path, closed) {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				vault.ServeHTTP(w, req)
+			}
+		})
+		f.Peers.Get("--release", "B")
+		f.Peers.AwaitExit(1)
+		f.Peers.Await("403 Forbidden")
+	})
 }

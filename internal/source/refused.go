@@ -125,11 +125,11 @@ func (r *Reader) denial(ctx context.Context, f dataset.File, mayAsk func() bool)
 // It is spared if a HEAD shows as much, which is so except in the stores that can archive an object or lock its key away.
 func (r *Reader) askPastEnd(ctx context.Context, f dataset.File) error {
 	if r.Source.Traits().Unreadable == nil {
-		if _, err := r.Source.Stat(ctx, f.Name); !errors.Is(err, ErrDenied) {
+		if _, err := r.Source.Stat(ctx, f.Name); !errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnsupported) { // a repository's files have no HEAD
 			return err
 		}
 	}
-	off := f.Size + 1 // Azurite answers a range that starts at the very end
+	const off = 1 << 50 // past the end of any object too, of which a repository's file may be only a part
 	if err := r.charge(ctx, off, 1); err != nil {
 		return err
 	}
