@@ -20,3 +20,6 @@ So the terms travel in that text, encoded as a URL's query. The decoder accepts 
 Status, introductions and notifications are no part of a job and carry only hints, so they still pass. That lets `mete status` list the nodes that have yet to be upgraded.
 
 The simulator names its nights by a hash of its own, so the new ID moved none of its seeds. The unused type byte went to the last message, so no other number changed.
+
+`Done` had carried two later facts as numbers past the end of the roster, which older peers ignored. They are now fields of their own.
+One such trick is left: a host's `Heartbeat` to a visitor carries its lineage in the field for its clock. A field for that would lengthen every heartbeat of the swarm.

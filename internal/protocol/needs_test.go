@@ -146,7 +146,7 @@ func TestAnExcuseThatIsPassedOnHoldsOnlyForAMemberThatRefuses(t *testing.T) {
 		r.farewell(last, r.truth.Contents()) // which the peer never gets
 		r.answeredBy(1, releases)
 		excuse := r.done(1, releases)
-		excuse.Missed = []int{rigPeers + last}
+		excuse.Excused = []int{last}
 		if r.say(r.lines[0], excuse); r.leavesWithin(time.Hour, lastOne(c, releases)) != leaves {
 			t.Errorf("beside a member of conduct %d, the peer leaves: %t", c, !leaves)
 		}
@@ -159,7 +159,7 @@ func TestAPeerPassesOnAnExcuseOnlyForAMemberThatItSawFinish(t *testing.T) {
 	r.peer.Owe(protocol.Debts{Excused: []int{2, 3, 4}, Finished: []int{3, 4}})
 	r.mustFinish()
 	r.answeredBy(4, finishes) // so it has not left
-	if named := heard[*wire.Done](r.calledBy(1, r.done(1, works)))[0].Missed; !slices.Equal(named, []int{rigPeers + 3}) {
+	if named := heard[*wire.Done](r.calledBy(1, r.done(1, works)))[0].Excused; !slices.Equal(named, []int{3}) {
 		t.Errorf("it names %v", named)
 	}
 }

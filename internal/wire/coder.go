@@ -93,6 +93,13 @@ func (c *coder) text(s *string, limit int) {
 	}
 }
 
+func (c *coder) indexes(list *[]int, limit int) {
+	length(c, list, limit)
+	for i := range *list {
+		c.index(&(*list)[i])
+	}
+}
+
 func (c *coder) hashes(list *[]dataset.Hash, limit int) {
 	length(c, list, limit)
 	for i := range *list {

@@ -5,9 +5,4 @@ type Delegate struct {
 	Pieces []int // at most MaxWant. With none, it is the answer no
 }
 
-func (m *Delegate) code(c *coder) {
-	length(c, &m.Pieces, MaxWant)
-	for i := range m.Pieces {
-		c.index(&m.Pieces[i])
-	}
-}
+func (m *Delegate) code(c *coder) { c.indexes(&m.Pieces, MaxWant) }

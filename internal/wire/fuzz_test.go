@@ -30,7 +30,7 @@ func examples() []Message {
 		&Farewell{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
 		&Compare{Versions: []Version{{1, Check{2}}}}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}, Claims: []Claims{claims}}, &Opening{},
 		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")},
-		&Done{Job: hash, Finished: true, Farewells: []Farewell{{Peer: 700, Contents: hash, Signature: Signature{1}}}}, &Done{Release: true},
+		&Done{Job: hash, Finished: true, Farewells: []Farewell{{Peer: 700, Contents: hash, Signature: Signature{1}}}}, &Done{Release: true, Missed: []int{1}, Excused: []int{2, 3}, Successor: true},
 		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
 		&Answer{Holdings: []Holding{{7, hash, true}, {2, hash, false}}, Misfits: []int{4}},
 	}
@@ -91,6 +91,7 @@ func TestTheLongestOfEachMessageFitsAFrame(t *testing.T) {
 		&Opening{Piece: far, Leaves: hashes, Claims: []Claims{claims}}, &Roots{Roots: hashes, Proof: hashes[:30]},
 		&Compare{Versions: slices.Repeat([]Version{{Piece: far}}, MaxVersions)},
 		&Answer{Holdings: slices.Repeat([]Holding{{Piece: far}}, MaxHoldings), Misfits: []int{far}})
-	fits(MaxPoll(1), want, &Done{Farewells: slices.Repeat([]Farewell{{Peer: maxPeers}}, MaxFarewells)})
+	fits(MaxPoll(1), want, &Done{Farewells: slices.Repeat([]Farewell{{Peer: maxPeers}}, MaxFarewells),
+		Missed: slices.Repeat([]int{maxPeers}, MaxFarewells), Excused: slices.Repeat([]int{maxPeers}, MaxFarewells)})
 	fits(MaxPoll(far), &Poll{Start: far, Most: MaxHoldings - 1, Missing: bitset.New(far), Unsure: bitset.New(far)})
 }

@@ -6,9 +6,4 @@ const MaxGone = 1024
 // Gone names members whose ports have refused the sender's calls. It is only a hint: the receiver calls them itself.
 type Gone struct{ Peers []int }
 
-func (m *Gone) code(c *coder) {
-	length(c, &m.Peers, MaxGone)
-	for i := range m.Peers {
-		c.index(&m.Peers[i])
-	}
-}
+func (m *Gone) code(c *coder) { c.indexes(&m.Peers, MaxGone) }
