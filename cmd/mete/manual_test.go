@@ -97,6 +97,27 @@ func TestTheFirstCommandsOfTheReadmeWorkAsWritten(t *testing.T) {
 	}
 }
 
+func TestTheNightlySyncOfTheReadmeWorksAsWritten(t *testing.T) {
+	first := freeAddress()
+	r := newReader(t, "s3://archive", "$HOMES/archive", "/data/ref", "data", "n1:7946", first, "--members 40", "--members 2 --every 1s")
+	step := func(words string) string { return r.quote("../README.md", words) }
+	publish := step("mete publish")
+	r.on("head", step("mete fleet secret"), publishes("ref", 1), strings.Replace(publish, "01-09", "01-08", 1))
+	hosts := map[string]string{"n1": first, "n2": freeAddress()}
+	for host, address := range hosts {
+		r.on(host, "cp -p ../head/secret .", step("mete agent")+" --listen "+address+" &")
+	}
+	for n, change := range []string{":", publishes("ref", 2) + "\n" + publish, step("mete release")} {
+		r.on("head", change)
+		for host := range hosts {
+			r.on(host, fmt.Sprintf(`until test "$(tail -n 1 data/current/fasta/human/notes)" = %d; do kill -0 $!; sleep 0.1; done 2>/dev/null`, 1+n%2))
+		}
+	}
+	for host := range hosts {
+		r.on(host, "mete verify data/current", "kill $!", "wait $!")
+	}
+}
+
 // The packed file never changes, so from the second release on it is a read-only hard link. The fourth prunes a version with the hook's file in it.
 func TestTheHookWorksAsWritten(t *testing.T) {
 	r := newReader(t)
