@@ -14,7 +14,7 @@ import (
 // answerCalls has a liar answer its partners' calls.
 func (l *liar) answerCalls(answer func(c *Link, m *wire.Done)) {
 	on(&l.hosting, func(c *Link, _ *wire.Done) {
-		m := &wire.Done{Job: l.job.ID}
+		m := &wire.Done{Job: l.job.FleetID()}
 		answer(c, m)
 		c.send(m)
 	})
@@ -52,7 +52,7 @@ func feignParting(l *liar) {
 		m.Release = c.peer%2 == 0
 		m.Finished, m.Farewells = m.Release || l.rand.IntN(2) == 0, []wire.Farewell{*farewell}
 	})
-	l.visiting.onOpen = append(l.visiting.onOpen, func(c *Link) { c.send(&wire.Done{Job: l.job.ID, Finished: l.rand.IntN(2) == 0}) })
+	l.visiting.onOpen = append(l.visiting.onOpen, func(c *Link) { c.send(&wire.Done{Job: l.job.FleetID(), Finished: l.rand.IntN(2) == 0}) })
 	on(&l.visiting, func(c *Link, _ *wire.Done) { c.hangUp() })
 	partners := slices.DeleteFunc(leave.Partners(l.job, l.self), func(peer int) bool { return !slices.Contains(l.victims, peer) })
 	l.every(time.Second, func() {

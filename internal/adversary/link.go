@@ -39,7 +39,7 @@ func (a *Adversary) Up(liar, peer int, dialed, visit bool, conn Conn) *Link {
 	if visit {
 		c.begin()
 	} else {
-		c.send(&wire.Hello{Job: l.job.ID})
+		c.send(&wire.Hello{Job: l.job.FleetID()})
 	}
 	if follower && !visit {
 		c.send(&wire.Peers{Nodes: a.rogues[:min(len(a.rogues), wire.MaxNodes)]})

@@ -128,9 +128,9 @@ func (r *Rogue) up(e step.LinkUp) {
 	if e.Visit && e.Dialed && r.Job.Layout.Pieces() > 0 {
 		all := bitset.New(r.Job.Layout.Pieces())
 		all.AddRange(0, r.Job.Layout.Pieces())
-		r.out.Send(e.Link, &wire.Poll{Job: r.Job.ID, Missing: all, Unsure: all})
+		r.out.Send(e.Link, &wire.Poll{Job: r.Job.FleetID(), Missing: all, Unsure: all})
 	} else if !e.Visit {
-		if r.out.Send(e.Link, &wire.Hello{Job: r.Job.ID}); e.Dialed {
+		if r.out.Send(e.Link, &wire.Hello{Job: r.Job.FleetID()}); e.Dialed {
 			r.out.Send(e.Link, &wire.Peers{From: r.Node, Hungry: true})
 		}
 	}
@@ -217,7 +217,7 @@ func (r *Rogue) meddle() {
 	}
 	messages := []wire.Message{
 		&wire.Report{Piece: piece}, &wire.Bad{Piece: piece}, &wire.Gone{Peers: []int{peer}},
-		&wire.Done{Job: r.Job.ID, Finished: true, Release: true},
+		&wire.Done{Job: r.Job.FleetID(), Finished: true, Release: true},
 		&wire.Compare{Versions: []wire.Version{{Piece: piece}}},
 		&wire.Evidence{Offence: wire.Perjury, Lie: wire.Testimony{Witness: peer}},
 		&wire.Heartbeat{Parting: true},

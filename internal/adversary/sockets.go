@@ -93,7 +93,7 @@ func (p port) Up(l *mesh.Link) {
 }
 
 func (p port) Message(l *mesh.Link, m wire.Message) {
-	if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.ID {
+	if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.FleetID() {
 		if p.amongAgents {
 			socket{l}.Close()
 			return

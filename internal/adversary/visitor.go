@@ -18,7 +18,7 @@ const (
 func (l *liar) pollAll() *wire.Poll {
 	all := bitset.New(l.pieces)
 	all.AddRange(0, l.pieces)
-	return &wire.Poll{Job: l.job.ID, Start: l.rand.IntN(l.pieces), Missing: all, Unsure: all}
+	return &wire.Poll{Job: l.job.FleetID(), Start: l.rand.IntN(l.pieces), Missing: all, Unsure: all}
 }
 
 // hog never ends a visit: it asks for the same pieces as fast as they come.

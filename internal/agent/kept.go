@@ -175,7 +175,7 @@ func (k *keptJob) Prepare(_ context.Context, j *job.Job, p *runner.Place) error 
 		return errKeptGone
 	}
 	l := s.labelOf(k.version)
-	l.Job, l.Terms = fmt.Sprintf("%.16x", j.ID), termsOf(j, t.release)
+	l.Job, l.Terms = fmt.Sprintf("%.16x", j.FleetID()), termsOf(j, t.release)
 	if err := s.setLabel(k.version, l); err != nil {
 		return err
 	} else if _, asked := t.kept.asked.Load(l.Job); !asked && !k.needed {

@@ -144,6 +144,9 @@ func (l *Layout) CutLike(other *Layout) bool {
 // chunksIn counts the chunks of some files, end exclusive.
 func (l *Layout) chunksIn(first, end int) int64 { return l.firstChunk[end] - l.firstChunk[first] }
 
+// FirstChunk returns the number of the first chunk of a file that has any.
+func (l *Layout) FirstChunk(file int) int64 { return l.firstChunk[file] }
+
 func (l *Layout) countPieces(file int) int {
 	return int(ceilDiv(l.chunksIn(file, file+1), int64(l.PieceChunks)))
 }

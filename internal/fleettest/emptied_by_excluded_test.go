@@ -1,16 +1,16 @@
 package fleettest
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 func TestAGetJoinsItsFleetThoughAnExcludedFileHasLeftItsFolderEmpty(t *testing.T) {
@@ -22,12 +22,16 @@ func TestAGetJoinsItsFleetThoughAnExcludedFileHasLeftItsFolderEmpty(t *testing.T
 		early.Await(DoneEvent)
 		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "logs/upload.tmp")))
 		late.Get("--exclude", "*.tmp")
-		var broken error
-		if !Until(func() bool { return late.Count(DoneEvent) > 0 }) {
-			late.Await("mismatch")
-			broken = errors.New("the late peer has a job of its own")
+		f.Peers.AwaitExit(0)
+		for p, hasFolder := range map[*Peer]bool{early[0]: false, late: true} {
+			if _, err := os.Stat(filepath.Join(p.Out, "logs")); (err == nil) != hasFolder {
+				f.Errorf("%s has not copied the tree that it listed (%v)", p.Name, err)
+			}
+			f.Mete("verify", p.Out)
 		}
-		knownbug.Expect(f.T, "excluded-file-splits-gets", broken)
+		if read := f.Vault.TakeBill().ByReader[late.Name]; read > 0 {
+			f.Errorf("the late peer read %d chunks that its fleet had", read)
+		}
 	})
 }
 
@@ -47,8 +51,35 @@ func TestExcludedObjectsMayComeAndGoInAnOtherwiseEmptyFolder(t *testing.T) {
 			fmt.Fprint(w, "</ListBucketResult>")
 			return true
 		})
-		run := s.start(f.Peers[0], "get", "--exclude", "*.tmp", "--timeout", "1m")
-		knownbug.Expect(f.T, "scratch-folders-block-sync", refusalOf(run, "changed while it was being listed"))
-		s.start(f.Peers[0], "get", "--exclude", "work/**").AwaitExit(0)
+		s.start(f.Peers[0], "get", "--exclude", "*.tmp", "--timeout", "1m").AwaitExit(0)
 	})
+}
+
+// The folder comes first in the listing, so the late peers number every file differently from the early ones.
+func TestPeersThatListOtherShapesWorkTogetherUnderEveryRule(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"--faults", "byzantine"}, {"--faults", "byzantine", "--checksums"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) {
+			Run(t, 5, func(f *Fleet) {
+				var list []byte
+				for name, data := range publishWithDigests(f) {
+					list = fmt.Appendf(list, "%x  %s\n", sha256.Sum256(data), name)
+				}
+				if slices.Contains(flags, "--checksums") {
+					flags = append(flags, f.WriteFile("sums", list))
+				}
+				f.Peers[:2].Get(flags...)
+				f.Peers[:2].Await(`"event":"job"`)
+				data := filepath.Join(f.Dir, DataName)
+				f.Must(errors.Join(os.Mkdir(data+"/a-folder", 0o750), os.Symlink("file1", data+"/a-link")))
+				f.Peers[2:].Get(flags...)
+				f.Peers.AwaitExit(0)
+				if f.Peers[2:].AwaitDone(); slices.ContainsFunc(f.Peers, func(p *Peer) bool { return p.Count("mismatch") > 0 }) {
+					f.Error("the fleet was split")
+				}
+				f.Peers.Get(flags...)
+				f.Peers.AwaitDone()
+			})
+		})
+	}
 }

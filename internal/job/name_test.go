@@ -8,12 +8,12 @@ import (
 	"mete/internal/dataset"
 )
 
-// Stores are named for their jobs, so these bytes must stay as earlier releases had them.
-func TestAFileIsNamedAsInEarlierReleases(t *testing.T) {
+// Peers and stores know their jobs by these bytes, so they may change only with the protocol.
+func TestAFileIsNamedAsTheProtocolHasIt(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{"plain/name.txt", `"etag"`, `a\b`, "é\x7f\xff\n"} {
 		f := dataset.File{Name: text, Size: 7, Version: text, Object: text, Link: dataset.LinkTo(text), Mode: 0o640, Checksum: dataset.NewChecksum(dataset.MD5, "ab")}
-		want := fmt.Sprintf("%x 7 %[1]x \"md5\" \"ab\" false\n%[1]q 640 %[1]q\n", text)
+		want := fmt.Sprintf("%x 7 %[1]x \"md5\" \"ab\" false\n%[1]q\n", text)
 		h := dataset.NewLineHash()
 		if new(Spec).hashFile(h, &f); h.Sum() != sha256.Sum256([]byte(want)) {
 			t.Errorf("it is not named by %q", want)

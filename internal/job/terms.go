@@ -67,7 +67,7 @@ var terms = []term{
 		differs: "THEY has the seal THEIRS and WE has OURS (--seal, or the one in the vault)"},
 	{name: "hashes", value: func(j *Job) string { return valueIf(slices.ContainsFunc(j.Files, isHashed), "some") }, follows: []wire.Term{termSeal},
 		differs: "THEY has hashes for THEIRS of the files and WE for OURS (--checksums, --sha256, or the vault's own)"},
-	{name: termFiles, value: func(j *Job) string { return fmt.Sprintf("%d/%dB", len(j.Files), j.Layout.Bytes()) }, follows: []wire.Term{termSeal},
+	{name: termFiles, value: func(j *Job) string { return fmt.Sprintf("%d/%dB", j.plainFiles(), j.Layout.Bytes()) }, follows: []wire.Term{termSeal},
 		differs: "THEY lists other files than WE (THEIRS against OURS), so the data has changed, or the URL, --include, --exclude or --files-from differs"},
 	{name: termPaths, value: (*Job).pathsTag, follows: []wire.Term{termSeal, termFiles},
 		differs: "THEY reads the files from other paths than WE, so the URL differs or a file has been renamed"},
@@ -107,26 +107,27 @@ func fingerprint(value any) string {
 func isHashed(f dataset.File) bool { return f.Checksum.Trusted() }
 
 func (j *Job) pathsTag() string {
-	h := dataset.NewLineHash().Files(j.Files, func(h *dataset.LineHash, f *dataset.File) { h.Quoted(j.objectOf(f)).End() })
+	h := dataset.NewLineHash().Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
+		if f.Mode.IsRegular() {
+			h.Quoted(j.objectOf(f)).End()
+		}
+	})
 	return fmt.Sprintf("%.4x", h.Sum())
 }
 
 func (j *Job) versionsTag() string {
 	h := dataset.NewLineHash().Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
-		h.Quoted(f.Name).Quoted(j.versionOf(f)).Mode(f.Mode).Quoted(f.Link.String()).End()
-		h.Timed(f)
+		if f.Mode.IsRegular() {
+			h.Quoted(f.Name).Quoted(j.versionOf(f)).End()
+			h.Timed(f)
+		}
 	})
 	return fmt.Sprintf("%.4x", h.Sum())
 }
 
 // ShapeTag is a short hash of what a copy has besides its bytes: the names, folders, modes and links.
-// Whoever calls two peers' copies alike must compare it, as well as their jobs' IDs.
-func (j *Job) ShapeTag() string {
-	h := dataset.NewLineHash().Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
-		h.Quoted(f.Name).Mode(f.Mode).Quoted(f.Link.String()).End()
-	})
-	return fmt.Sprintf("%.8x", h.Sum())
-}
+// Whoever calls two peers' copies alike must compare it, as well as their jobs' FleetIDs.
+func (j *Job) ShapeTag() string { return fmt.Sprintf("%.8x", j.shape) }
 
 // listTerms goes over every file, so New arranges for it to be called at most once.
 func (j *Job) listTerms() wire.Terms {
@@ -143,7 +144,7 @@ func (j *Job) listTerms() wire.Terms {
 
 // String describes the job for a log.
 func (j *Job) String() string {
-	text, listed := fmt.Sprintf("%s job=%x", Version, j.ID[:4]), j.terms()
+	text, listed := fmt.Sprintf("%s job=%.4x", Version, j.FleetID()), j.terms()
 	for _, t := range terms {
 		if value := listed[t.name]; value != "" {
 			text += fmt.Sprintf(" %s=%s", t.name, shown(value))

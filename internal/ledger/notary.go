@@ -28,7 +28,8 @@ type Notary struct {
 func (n *Notary) digest(purpose byte, signer int, body []byte) dataset.Hash {
 	h := sha256.New()
 	h.Write([]byte("mete note"))
-	h.Write(n.Job.ID[:])
+	id := n.Job.FleetID()
+	h.Write(id[:])
 	h.Write([]byte{purpose, byte(signer >> 8), byte(signer)})
 	h.Write(body)
 	return dataset.Hash(h.Sum(nil))

@@ -68,7 +68,7 @@ func tellDigests(l *mesh.Link, j *job.Job, sums map[int]dataset.Checksum) {
 	if len(sums) == 0 || !depot.SharesSums(j) {
 		return
 	}
-	for m := range sumMessages(depot.HeardSums{Job: j.ID, Sums: sums}) {
+	for m := range sumMessages(j, sums) {
 		l.Send(m)
 	}
 	l.Flush()

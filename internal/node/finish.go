@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"time"
 
 	"mete/internal/event"
@@ -45,7 +44,7 @@ func (n *Node) finish() {
 		return
 	}
 	s, t := n.Status(), n.exchange.Totals()
-	n.report(event.Event{Event: event.Done, Digest: published.Digest.String(), Job: fmt.Sprintf("%x", n.job.ID[:16]), Reads: s.Reads, ReadBytes: s.ReadBytes,
+	n.report(event.Event{Event: event.Done, Digest: published.Digest.String(), Job: n.jobName(), Reads: s.Reads, ReadBytes: s.ReadBytes,
 		ReusedBytes: s.ReusedBytes, RecalledBytes: max(published.KeptBytes-n.cfg.Recut, 0),
 		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
 	if n.cfg.Linger >= 0 {

@@ -49,7 +49,7 @@ func (n *Node) heedMarks() {
 func (n *Node) tellMarks(l *mesh.Link) {
 	for _, m := range n.marks {
 		if depot.SharesSums(n.job) && !(l.Visit && l.Dialed) {
-			l.Send(&wire.Sums{Job: n.job.ID, Known: m, More: true})
+			l.Send(&wire.Sums{Job: n.job.FleetID(), Known: m, More: true})
 			l.Flush()
 		}
 	}

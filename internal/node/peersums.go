@@ -85,9 +85,9 @@ func newPeerSums(cfg Config) (h peerSums) {
 		return h
 	}
 	own := sha256.New()
-	for n, f := range j.Files {
+	for _, f := range j.Files {
 		if depot.HasWeakSum(f) {
-			fmt.Fprintln(own, n, f.Checksum)
+			fmt.Fprintln(own, f.Name, f.Checksum)
 		}
 	}
 	if h.known = wire.CheckOf(dataset.Hash(own.Sum(nil))); slices.ContainsFunc(j.Files, depot.HasWeakSum) {
@@ -99,15 +99,20 @@ func newPeerSums(cfg Config) (h peerSums) {
 }
 
 func sumFrames(j *job.Job) (frames []byte) {
-	for m := range sumMessages(depot.WeakSums(j)) {
+	for m := range sumMessages(j, depot.WeakSums(j).Sums) {
 		frames = wire.AppendFrame(frames, m)
 	}
 	return frames
 }
 
-// sumMessages yields the parts of an answer.
-func sumMessages(sums depot.HeardSums) iter.Seq[*wire.Sums] {
+// sumMessages yields the parts of an answer that has some sums, by file. Peers may number their files differently, so
+// the answer names each file by its first chunk.
+func sumMessages(j *job.Job, byFile map[int]dataset.Checksum) iter.Seq[*wire.Sums] {
 	return func(yield func(*wire.Sums) bool) {
+		sums := depot.HeardSums{Job: j.FleetID(), Sums: make(map[int]dataset.Checksum, len(byFile))}
+		for file, sum := range byFile {
+			sums.Sums[int(j.Layout.FirstChunk(file))] = sum
+		}
 		list, _ := json.Marshal(sums)
 		left := len(list)
 		for part := range slices.Chunk(list, wire.MaxSums) {
@@ -118,17 +123,28 @@ func sumMessages(sums depot.HeardSums) iter.Seq[*wire.Sums] {
 	}
 }
 
+// newsIn returns, by file, those of an answer's sums that a job lacks.
+func newsIn(answer depot.HeardSums, j *job.Job) map[int]dataset.Checksum {
+	own := depot.HeardSums{Job: j.ID, Sums: map[int]dataset.Checksum{}}
+	for chunk, sum := range answer.Sums {
+		if answer.Job == j.FleetID() && chunk >= 0 && int64(chunk) < j.Layout.Chunks() {
+			own.Sums[j.Layout.Chunk(int64(chunk)).File] = sum
+		}
+	}
+	return own.NewTo(j)
+}
+
 // askForSums comes before the core knows of a link. It skips inbound visits, which bring this peer no pieces.
 func (n *Node) askForSums(l *mesh.Link) {
 	if n.peerSums.asks && (l.Dialed || !l.Visit) {
-		l.Send(&wire.Sums{Job: n.job.ID, Known: n.peerSums.known})
+		l.Send(&wire.Sums{Job: n.job.FleetID(), Known: n.peerSums.known})
 	}
 }
 
 // takeSums answers a question, or takes part of an answer.
 func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	switch h := &n.peerSums; {
-	case m.Job != n.job.ID:
+	case m.Job != n.job.FleetID():
 	case l.Peer == step.Follower && n.job.Declaration.Byzantine && (len(m.List) > 0 || m.More): // only the members are trusted
 	case len(m.List) == 0 && m.More:
 		n.hearMark(m.Known)
@@ -157,7 +173,7 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 		l.Close()
 		return
 	}
-	news := theirs.NewTo(n.job)
+	news := newsIn(theirs, n.job)
 	n.learnDigests(news)
 	if maps.Copy(h.fresh, news); m.More {
 		h.answers[id] = rest

@@ -35,6 +35,6 @@ var caughtByOnePeer = []mutant{
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
 	{"an altered page believed", "ledger/roots.go", "&& merkle.Verify(", "|| false && merkle.Verify(",
 		"sim.TestLatecomersOutlastEveryAttackOnEndorsement", "wrong bytes"},
-	{"the job left out of a signature", "ledger/notary.go", "\th.Write(n.Job.ID[:])\n", "",
+	{"the job left out of a signature", "ledger/notary.go", "\th.Write(id[:])\n", "\t_ = id\n",
 		"ledger.TestSignaturesMeanNothingInAnotherJob", "only there"},
 }

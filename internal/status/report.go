@@ -231,7 +231,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.bills.movedEarlier, r.bills.last = r.spent().Moved, nil
 	r.poll, r.began, r.made, r.failure, r.waiting = poll, time.Now(), time.Time{}, "", ""
 	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
-		ID: short(j.ID), Shape: j.ShapeTag(), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
+		ID: short(j.FleetID()), Shape: j.ShapeTag(), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
 	if j.Seats {

@@ -28,7 +28,7 @@ func (l *Leaver) hearBehind(event step.Event) {
 	case *wire.Poll:
 		about = m.Job
 	}
-	if slices.Contains(l.debts.Jobs, about) {
+	if about != l.State.Job.FleetID() && slices.Contains(l.debts.Jobs, about) {
 		l.behindUntil = l.now + goneAfter
 	}
 }

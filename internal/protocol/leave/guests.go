@@ -24,7 +24,7 @@ const maxGuests = 64
 
 // fromGuest reports whether a message begins a guest's call, or comes on one.
 func (l *Leaver) fromGuest(e step.Received) bool {
-	if m, ok := e.Message.(*wire.Done); ok && m.Job == l.State.Job.ID {
+	if m, ok := e.Message.(*wire.Done); ok && m.Job == l.State.Job.FleetID() {
 		for _, link := range l.guests.visits {
 			if link == e.Link {
 				return true
@@ -69,7 +69,7 @@ func (g *guests) end(link step.LinkID) {
 }
 
 func (l *Leaver) tell(guest step.LinkID) {
-	m := &wire.Done{Job: l.State.Job.ID, Finished: l.phase == serving, Release: true}
+	m := &wire.Done{Job: l.State.Job.FleetID(), Finished: l.phase == serving, Release: true}
 	if f := l.State.Farewell(l.State.Self); f != nil && m.Finished {
 		m.Farewells = []wire.Farewell{*f}
 	}

@@ -155,13 +155,13 @@ func (s *seated) step(now time.Duration, event step.Event, out *step.Out) {
 
 func (s *seated) say(link step.LinkID, out *step.Out) {
 	s.self.Finished = s.finished
-	out.Send(link, &wire.SeatDone{Job: s.state.Job.ID, From: s.self})
+	out.Send(link, &wire.SeatDone{Job: s.state.Job.FleetID(), From: s.self})
 }
 
 func (s *seated) onMessage(e step.Received, out *step.Out) {
 	called := s.calledOn(e.Link)
 	switch m, ok := e.Message.(*wire.SeatDone); {
-	case !ok || m.Job != s.state.Job.ID:
+	case !ok || m.Job != s.state.Job.FleetID():
 		if called != nil {
 			s.fail(called, true)
 		}

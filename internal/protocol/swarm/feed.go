@@ -22,7 +22,8 @@ const (
 
 // rank orders the members differently for each name. All nodes derive it alike.
 func (s *Swarm) rank(peer int, name string) uint64 {
-	return xxh3.HashStringSeed(name, binary.LittleEndian.Uint64(s.job.ID[:])+uint64(peer))
+	id := s.job.FleetID()
+	return xxh3.HashStringSeed(name, binary.LittleEndian.Uint64(id[:])+uint64(peer))
 }
 
 // sponsorsOf returns the live members that supply a place: those of its zone, or else its feeders.

@@ -67,7 +67,7 @@ func (s *Swarm) shuffled(peers []int) []int {
 // addRing seats peers in an order that all of them derive alike. The ring leads to those
 // within reach first, and then to the rest, so that the last peers alive in a rack still have neighbours.
 func (s *Swarm) addRing(peers []int, reach place.Distance) {
-	seats := order.Shuffle(s.job.ID, fmt.Sprint("ring ", len(s.rings)), len(peers))
+	seats := order.Shuffle(s.job.FleetID(), fmt.Sprint("ring ", len(s.rings)), len(peers))
 	for n, seat := range seats {
 		seats[n] = peers[seat]
 	}
