@@ -134,3 +134,26 @@ func TestATreeThatIsRedirectedWithItsIndexMayHaveACanonicalPath(t *testing.T) {
 		f.Peers[0].AwaitDone()
 	})
 }
+
+func TestAnUnlistedFileWithNoHashComesFromNoMirror(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newSite(f, asNginx), f.Peers[0]
+		s.put("a", Chunks(1, "a"))
+		s.put(".config", Chunks(1, "new"))
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			switch r.URL.Path {
+			case "/vault/.config":
+				http.Redirect(w, r, "/mirror/.config", http.StatusFound)
+			case "/mirror/.config":
+				s.serveFile(w, r, Chunks(1, "old"), time.Unix(800_000_000, 0))
+			default:
+				return false
+			}
+			return true
+		})
+		flags := []string{"--trust-mtime", "--files-from", f.WriteFile("names", []byte("a\n.config\n"))}
+		s.start(p, "get", flags...)
+		p.AwaitFailure(lagIsUnseen)
+		s.start(p, "get", append(flags, "--allow", "mirror")...).AwaitExit(0)
+	})
+}

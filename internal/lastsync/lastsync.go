@@ -111,8 +111,9 @@ func Begin(out string, j *job.Job) error {
 // Finish leaves only the files of a job that is done in an output's note.
 func Finish(out string, j *job.Job) error {
 	n, _, _ := Read(out)
-	if n.Unsealed = false; n.Sum != sumOf(Note{}.union(j.Files)) {
-		n = Note{}
+	if n.Sum != sumOf(Note{}.union(j.Files)) {
+		n = Note{}.With(j)
 	}
-	return n.With(j).Write(out)
+	n.Unsealed = len(j.SealPages) == 0
+	return n.Write(out)
 }

@@ -1,6 +1,7 @@
 package lastsync
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -56,5 +57,20 @@ func TestTheNoteHasTheLastFinishedSyncAndAllThatBeganSince(t *testing.T) {
 		if got := strings.Join(slices.Collect(n.Names()), " "); got != step.want || n.Unsealed != step.unsealed || !found || err != nil {
 			t.Fatalf("after %q the note has %q, unsealed %t (found %t, %v)", step.files, got, n.Unsealed, found, err)
 		}
+	}
+}
+
+func BenchmarkAMillionFiles(b *testing.B) {
+	j := &job.Job{Spec: job.Spec{Files: make([]dataset.File, 1e6)}}
+	for n := range j.Files {
+		j.Files[n].Name = fmt.Sprintf("lib/python3/site-packages/package%06d/module%d.py", n/10, n%10)
+	}
+	for name, n := range map[string]Note{"first": {}, "unchanged": Note{}.With(j)} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				n.With(j)
+			}
+		})
 	}
 }

@@ -185,7 +185,7 @@ func (l *Listing) fitAround(ctx context.Context, marker dataset.File, trailer *s
 
 // addUnlisted gives each name that the listing hid a page, found or not.
 func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []string) (missing []string, err error) {
-	listed := l.Files
+	listed, mirrored := l.Files, src.Traits().Mirrored
 	if l.Files, missing, err = source.Unlisted(ctx, src, listed, names); err != nil || len(names) == 0 {
 		return nil, err
 	}
@@ -195,6 +195,9 @@ func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []st
 		}
 		if len(listed) == 0 || listed[0] != f {
 			l.Pages = append(l.Pages, source.PageOf(f))
+			if mirrored != nil && !l.Manifest && mirrored(f) { // no index gives its time
+				l.mayLag = append(l.mayLag, f.Name)
+			}
 		}
 	}
 	for _, name := range missing {

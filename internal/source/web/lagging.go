@@ -115,6 +115,11 @@ func (s *Server) isMirrored(f dataset.File, at *url.URL) bool {
 	return !sameObject(at, s.locate(f)) && !sameObject(at, below(s.indexOf(f.Name), path.Base(f.Name)))
 }
 
+// foundOnMirror is backend.Traits.Mirrored.
+func (s *Server) foundOnMirror(f dataset.File) bool {
+	return s.onMirror.has([2]string{f.Name, f.Version})
+}
+
 func below(folder *url.URL, name string) *url.URL {
 	return &url.URL{Host: folder.Host, Path: folder.Path + name, RawQuery: folder.RawQuery}
 }

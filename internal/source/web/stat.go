@@ -40,6 +40,9 @@ func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 		return f, err
 	}
 	h := resp.Header
+	if s.tree && s.isMirrored(f, resp.Request.URL) {
+		s.onMirror.add([2]string{f.Name, f.Version})
+	}
 	if f.Size == 0 && !f.Seal {
 		err = s.confirmEmpty(ctx, f)
 	}
