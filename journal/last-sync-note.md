@@ -13,7 +13,8 @@ agent's versions. So what a peer asked the vault depended on the store's format 
 | Add a job's files when it is resolved, and keep only those when it is done | Chosen. It is the set that the records gave |
 
 Package `lastsync` keeps the names as one compressed stream, which is merged with the listing and is never a second list in memory. A night with the
-same names writes nothing.
+same names writes nothing. For a million names, `BenchmarkAMillionFiles` took 0.54 s and 9 MB to make the note, and 0.18 s and 5 kB to find it unchanged,
+on three shared cores. A sync does the second again when it is done.
 
 **What is left.** With no note, as after an upgrade, `resolve` still makes one from the jobs' records. It also reads those for the count of reads,
 for the times of writing, and to recall that a fleet had united over its mirrors.
