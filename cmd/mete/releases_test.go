@@ -19,6 +19,9 @@ func TestTheManualsPageOnReleasesWorksAsWritten(t *testing.T) {
 		seq 3000 >$'back\\slash\ttab %s\nnewline\n'; echo dot >.hidden; ln -s $'odd\ttarget' link; ln -s -- -tool dash; cd ..`,
 		"mete publish ./ref /srv/www/ref/ --as 2027-01-08; echo more >ref/more", step("--peers 800"), "cp -a ref published; rm ref/more",
 		step("mete release /srv/www/ref/ 2027-01-08"), step("--to 'n[1-2]'"), step("--forget 2027-01-08"))
+	r.on("alpha", `rm /srv/www/ref/mete-repository.json; (`+step("od -An")+`)`, "mv ref later; cp -a published ref",
+		`echo damage | dd of="$(find /srv/www/ref/data -size +500k)" conv=notrunc`, `if mete get /srv/www/ref/ --release current --out copy; then exit 1; fi`,
+		step("2027-01-09 --rehash"), "mete get /srv/www/ref/ --release current --out copy")
 	r.on("alpha", step("list=$(fetch"), step("bytes $(awk"), "cmp genome.fa published/fasta/genome.fa", step("tac index.tsv"),
 		`diff -r --no-dereference published "$name"`,
 		`describe() (cd "$1"; find . -type f -printf '%p %m %Ts\n' -o -printf '%p %m\n' | sort); diff <(describe published) <(describe "$name")`)

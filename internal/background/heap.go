@@ -1,6 +1,7 @@
 package background
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -53,6 +54,11 @@ func MakeRoom(bytes int) {
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
 func LimitHeap() { (&heapWatch{percent: usualPercent}).afterCycle() }
 
+var unlimited atomic.Bool
+
+// LiftHeapLimit ends LimitHeap, for a command that somebody waits for and that is no guest. Under the limit, a heap that grows fast is collected without a pause.
+func LiftHeapLimit() { unlimited.Store(true) }
+
 // recentCycles is how many collections the live heap is judged by. Each counts as live whatever was allocated during it, so a limit that
 // followed the last alone would rise with every burst of garbage.
 const recentCycles = 6
@@ -70,6 +76,12 @@ type heapWatch struct {
 }
 
 func (w *heapWatch) afterCycle() {
+	if unlimited.Load() {
+		if debug.SetMemoryLimit(math.MaxInt64); os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(usualPercent / 2)
+		}
+		return
+	}
 	percent := max(w.percent/2, usualPercent)
 	if gap := time.Since(w.last); gap < restless && len(w.recent) == recentCycles { // any process has a few as it starts
 		percent = min(2*w.percent, mostPercent)

@@ -68,9 +68,9 @@ The repository remembers --peers and --chunk-size for the next release.`,
 	f.BoolVar(&p.NoSwitch, "no-switch", false, "list the release, but leave the fleet where it is")
 	// Off by default, as for 'mete seal': what lies outside DIR may be private. It gains no speed. See journal/manifest.md.
 	f.BoolVar(&p.CopyUnsafeLinks, "copy-unsafe-links", false, "publish what a link leads to, and not the link, if it is absolute or leaves DIR")
-	// Off, since it reads the whole folder each night, and finds only what the disk has done to a file behind the kernel's back.
-	// Give it after a repair of the file system. See journal/repository.md.
-	f.BoolVar(&p.Rehash, "rehash", false, "read every file, even one that the kernel shows nobody has written to since the last publish")
+	// Finds damage in the repository, and gains no speed. Off, since it reads the whole folder and pays to read a whole release back.
+	// Give it when nodes find that a release does not match its seal. See journal/repository.md.
+	f.BoolVar(&p.Rehash, "rehash", false, "read every file, and read back all that the repository has of them; whatever is damaged there is uploaded again")
 	f.StringSliceVar(&p.allow, "allow", nil, "with the `KIND` unmounted, publish although a disk that the last release had files on is away")
 	p.cut.register(f)
 	p.repositoryFlags.register(f)

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/background"
 	"mete/internal/publish"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
@@ -58,6 +59,7 @@ func (r *repositoryFlags) change(cmd *cobra.Command, rawURL string, work func(co
 	if err := checkRepositoryURL(rawURL); err != nil {
 		return err
 	}
+	background.LiftHeapLimit()
 	ctx, options := cmd.Context(), r.options
 	if network := systemOf(ctx).Transport; network != nil {
 		options.Dial = network.DialContext

@@ -89,7 +89,7 @@ func (j *Job) SealMisfitIn(piece int, name string) string {
 	case j.PartSize != 0:
 		return fmt.Sprintf("a part of %s does not match the SHA-256 that the vault lists for it; unless the way from the vault damages the data, upload it again", name)
 	case !j.isMarker(f):
-		return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again", piece, name)
+		return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again (for a release of a repository, 'mete publish --rehash')", piece, name)
 	case f.Checksum.Trusted():
 		return fmt.Sprintf("%s is not in the seal, and does not match its checksum or has changed; renew --checksums, and run again", name)
 	}

@@ -32,6 +32,12 @@ type Preview struct {
 // Preview reads the folder as Publish does, and writes nothing.
 func (r *Repository) Preview(ctx context.Context, o Options) (Preview, error) {
 	t, s, err := r.survey(ctx, o)
+	if err == nil {
+		err = r.hash(ctx, t, o, s.list.Cut)
+	}
+	if err == nil {
+		err = t.stoodStill()
+	}
 	for err == nil {
 		var preview Preview
 		if preview, err = r.preview(ctx, t, s); err != errOvertaken {
@@ -44,7 +50,7 @@ func (r *Repository) Preview(ctx context.Context, o Options) (Preview, error) {
 }
 
 func (r *Repository) preview(ctx context.Context, t *tree, s *state) (Preview, error) {
-	p, err := r.plan(ctx, t, s)
+	p, err := r.plan(ctx, t, s, false)
 	if err != nil {
 		return Preview{}, err
 	}

@@ -41,7 +41,10 @@ func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err 
 		} else if damage != nil {
 			return damage
 		}
-		err := r.beginEpoch(ctx, s, used.places)
+		err := r.beginEpoch(ctx, s, func(at repo.Place) bool {
+			_, found := slices.BinarySearch(used.places[at.Key], at.Offset)
+			return found
+		})
 		begun[s.Epoch] = err == nil
 		return err
 	})
@@ -49,7 +52,7 @@ func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err 
 		return 0, err
 	} else if !begun[s.Epoch] {
 		return 0, fmt.Errorf("%q is forgotten, but nothing was deleted, since it is not known what another release uses: %w; "+
-			"publish that release again or forget it, and then run this again", name, cmp.Or(damage, repo.ErrDamaged))
+			"publish that release again with --rehash, or forget it, and then run this again", name, cmp.Or(damage, repo.ErrDamaged))
 	}
 	kept := s.metaKeys()
 	var doomed []string
@@ -134,17 +137,14 @@ func (r *Repository) addUsage(ctx context.Context, s *state, u *usage) error {
 	return reads.Wait()
 }
 
-// beginEpoch gives a state a new epoch, and one catalog that names only the places in use.
-func (r *Repository) beginEpoch(ctx context.Context, s *state, used places) error {
+// beginEpoch gives a state a new epoch, and one catalog that names only the places to keep.
+func (r *Repository) beginEpoch(ctx context.Context, s *state, keep func(repo.Place) bool) error {
 	objects, err := r.readCatalogs(ctx, s)
 	if err != nil {
 		return err
 	}
 	for i, o := range objects {
-		objects[i].members = slices.DeleteFunc(o.members, func(m member) bool {
-			_, found := slices.BinarySearch(used[o.key], m.offset)
-			return !found
-		})
+		objects[i].members = slices.DeleteFunc(o.members, func(m member) bool { return !keep(repo.Place{Key: o.key, Offset: m.offset}) })
 	}
 	catalog := encodeCatalog(slices.DeleteFunc(objects, func(o object) bool { return len(o.members) == 0 }))
 	if s.Epoch, s.list.Catalogs = repo.NewEpoch(), nil; len(catalog) == 0 {

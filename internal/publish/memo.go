@@ -44,8 +44,9 @@ const (
 	tick = 100 * time.Millisecond
 )
 
-func (r *Repository) readMemo(t *tree, ignore bool) *memo {
-	m := &memo{path: r.Memo, tree: t, proven: make([]bool, len(t.statuses))}
+// readMemo leaves tree and proven to its caller.
+func readMemo(path string, ignore bool) *memo {
+	m := &memo{path: path}
 	if m.path == "" || ignore {
 		return m
 	}
@@ -55,7 +56,7 @@ func (r *Repository) readMemo(t *tree, ignore bool) *memo {
 		return m
 	}
 	m.records, m.pieceSize = b[head:end], int(binary.BigEndian.Uint64(b[len(memoMagic):]))
-	m.offsets = make(map[xxh3.Uint128]int, min(len(m.records)/(memoKey+memoSum+memoLength), len(t.statuses)))
+	m.offsets = make(map[xxh3.Uint128]int, min(len(m.records)/(memoKey+memoSum+memoLength), 1<<20))
 	for at := 0; at < len(m.records); at += memoSum + memoLength + len(m.piecesAt(at)) {
 		key := xxh3.Uint128{Hi: binary.BigEndian.Uint64(m.records[at:]), Lo: binary.BigEndian.Uint64(m.records[at+8:])}
 		at += memoKey
@@ -104,10 +105,14 @@ func (m *memo) opened(name string, open *seal.OpenFile) {
 	m.proven[file] = changed.Nanosecond() != 0 && changed.Add(tick).Before(m.tree.scanned) && tripwire.TimesWillShow(open.Fd())
 }
 
-// save replaces the memo, if it can. The tree must have been found unchanged after it was read.
+// save replaces the memo, if it can, and if the tree stood still while it was read.
 func (m *memo) save() {
 	t := m.tree
-	b := binary.BigEndian.AppendUint64([]byte(memoMagic), uint64(t.cut.PieceSize))
+	if t.stoodStill() != nil {
+		return
+	}
+	b := append(make([]byte, 0, (len(m.proven)+1)*(memoKey+memoSum+memoLength)), memoMagic...)
+	b = binary.BigEndian.AppendUint64(b, uint64(t.cut.PieceSize))
 	head := len(b)
 	for file, proven := range m.proven {
 		if !proven {

@@ -23,7 +23,7 @@ type Options struct {
 	// NoSwitch lists the release, and leaves the pointer as it is.
 	NoSwitch        bool
 	CopyUnsafeLinks bool
-	// Rehash reads every file, whatever Repository.Memo has.
+	// Rehash trusts no earlier hash. It reads every file, and reads back what the repository has of them, so that any damage is uploaded again.
 	Rehash bool
 	Allow  doubt.Set
 	// Peers and ChunkSize are 0 for those of the last release. PieceSize is 0 for one that suits them.
@@ -49,8 +49,18 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	r.guardFolder(t)
 	if err := r.probe(ctx); err != nil {
 		return Result{}, err
-	} else if err := r.create(ctx, s); err != nil {
+	} else if err := r.hash(ctx, t, o, s.list.Cut); err != nil {
 		return Result{}, err
+	} else if s.version == "" {
+		if err := t.stoodStill(); err != nil {
+			return Result{}, err
+		} else if err := r.create(ctx, s); err != nil {
+			return Result{}, err
+		}
+	} else if o.Rehash {
+		if err := r.shunDamage(ctx, t); err != nil {
+			return Result{}, err
+		}
 	}
 	var saving sync.WaitGroup
 	defer saving.Wait()
@@ -67,7 +77,7 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	}
 }
 
-// survey reads the folder, after the checks that need no file to be read. It writes nothing.
+// survey scans the folder, and makes the checks that need no file to be read. It writes nothing.
 func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, error) {
 	if err := repo.CheckName(o.Name); err != nil {
 		return nil, nil, err
@@ -82,12 +92,6 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 	if err == nil && !o.Allow.Has(doubt.Unmounted) {
 		err = r.checkDisks(ctx, t, s)
 	}
-	if err == nil {
-		err = r.hash(ctx, t, o, s.list.Cut)
-	}
-	if err == nil {
-		err = s.checkName(t.release)
-	}
 	return t, s, err
 }
 
@@ -95,7 +99,7 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 func (r *Repository) guardFolder(t *tree) {
 	folder, isFolder := r.Store.(*storage.Folder)
 	if name := t.private(); isFolder && name != "" {
-		if folder.Private = true; folder.Open() {
+		if folder.Private = true; folder.Public() {
 			r.Log.Warn("other users may not read all of the data, but they can read all of the repository; close its folder if that matters", "such_as", name)
 		}
 	}
@@ -127,7 +131,8 @@ type plan struct {
 	whole  bool
 }
 
-func (r *Repository) plan(ctx context.Context, t *tree, s *state) (p *plan, err error) {
+// plan with afresh does not count on a listed release of the same name, but gives that a new seal and index.
+func (r *Repository) plan(ctx context.Context, t *tree, s *state, afresh bool) (p *plan, err error) {
 	if err := s.checkName(t.release); err != nil {
 		return nil, err
 	}
@@ -136,9 +141,10 @@ func (r *Repository) plan(ctx context.Context, t *tree, s *state) (p *plan, err 
 		return nil, err
 	}
 	if listed, err := s.list.Find(t.release.Name); err == nil {
-		p.listed = &listed
-		if p.whole, err = r.isWhole(ctx, p, listed); err != nil || p.whole {
-			return p, err
+		if p.listed = &listed; !afresh {
+			if p.whole, err = r.isWhole(ctx, p, listed); err != nil || p.whole {
+				return p, err
+			}
 		}
 	}
 	if p.catalog, err = r.readCatalogs(ctx, s); err != nil {
@@ -151,7 +157,7 @@ func (r *Repository) plan(ctx context.Context, t *tree, s *state) (p *plan, err 
 func (r *Repository) isWhole(ctx context.Context, p *plan, release repo.Release) (bool, error) {
 	used, err := r.readIndex(ctx, p.state, release)
 	if errors.Is(err, repo.ErrDamaged) && has(p.stored, release.Index) { // the repair may need its key
-		return false, fmt.Errorf("%w; delete it, and run this again", err)
+		return false, fmt.Errorf("%w; to repair that, add --rehash", err)
 	} else if errors.Is(err, repo.ErrDamaged) {
 		return false, nil
 	}
@@ -176,15 +182,16 @@ func (r *Repository) attempt(ctx context.Context, t *tree, o Options) (Result, e
 	if err != nil {
 		return Result{}, err
 	}
-	p, err := r.plan(ctx, t, s)
+	p, err := r.plan(ctx, t, s, o.Rehash)
 	if err != nil {
 		return Result{}, err
 	}
 	var entered *repo.Release
 	if !p.whole {
-		if entered, err = r.enterAndUpload(ctx, t, p); err != nil {
-			return Result{}, err
-		}
+		entered, err = r.enterAndUpload(ctx, t, p)
+	}
+	if err = cmp.Or(t.stoodStill(), err); err != nil {
+		return Result{}, err
 	}
 	r.Progress.begin("finishing", 0)
 	result := Result{Uploaded: p.size()}
@@ -212,7 +219,7 @@ func (r *Repository) enterAndUpload(ctx context.Context, t *tree, p *plan) (*rep
 		added, joined = distinct(p.catalog, p.fresh), p.list.Catalogs
 	}
 	catalog := encodeCatalog(added)
-	if err := sealing.Wait(); err != nil {
+	if err := cmp.Or(sealing.Wait(), t.stoodStill()); err != nil {
 		return nil, err
 	}
 	release, catalogKey := t.release, repo.MetaKey(repo.CatalogKind, p.Epoch, catalog)
@@ -265,7 +272,7 @@ func (p *plan) checkKeysAreFree(keys ...repo.Key) error {
 	}
 	for _, key := range keys {
 		if o, listed := p.stored[string(key)]; listed && !has(p.stored, key) {
-			return fmt.Errorf("%w: %s has %d bytes, and not the %d in its name; delete it, and run this again", repo.ErrDamaged, key, o.Size, key.Size())
+			return fmt.Errorf("%w: %s has %d bytes, and not the %d in its name; to repair that, add --rehash", repo.ErrDamaged, key, o.Size, key.Size())
 		}
 	}
 	return nil
@@ -287,7 +294,7 @@ func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, n
 	case at < 0:
 		at, l.Releases = len(l.Releases), append(l.Releases, *entered)
 		delete(l.Forgotten, name)
-	case guarded && p.listed != nil: // the listed release had lost some objects
+	case guarded && p.listed != nil: // the listed release may have lost some objects
 		l.Releases[at].Seal, l.Releases[at].Index = entered.Seal, entered.Index
 		for _, pointed := range s.Named() {
 			if pointed.Name == name {

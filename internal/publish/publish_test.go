@@ -261,7 +261,7 @@ func TestAFileThatChangesAfterItWasReadIsNotPublished(t *testing.T) {
 			h := newHistory(t, newMemory())
 			o := h.options("a", files{"f": noise("before", size)})
 			_, err := at(hooked{h.store, func(c call, do func() error) error {
-				if c.key == probeName {
+				if c.key == repo.PointerName && c.op == "swap" {
 					must(t, os.WriteFile(o.Dir+"/f", []byte(noise("after", newSize)), 0))
 				}
 				return do()
@@ -287,6 +287,32 @@ func TestLostObjectsAreNotCountedOnAndCanBeRestored(t *testing.T) {
 			if h.publish(name, f); name != "a" {
 				h.forget("a")
 			}
+			h.checkWhole()
+		}
+	}
+}
+
+func TestRehashRepairsAnyDamagedObject(t *testing.T) {
+	t.Parallel()
+	f := files{"big": large("a"), "one": "first", "two": "second"}
+	for damaged, uploaded := range map[string]int64{fmt.Sprint("-", smallFile): smallFile, "-11": 6, ".seal": 0, ".index": 0} {
+		for _, cutShort := range []bool{false, true} {
+			store := newMemory()
+			h := newHistory(t, store)
+			h.publish("a", f)
+			for key, data := range store.objects {
+				if last := len(data) - 1; strings.HasSuffix(key, damaged) && cutShort {
+					store.objects[key] = data[:last]
+				} else if strings.HasSuffix(key, damaged) {
+					data[last] ^= 1
+				}
+			}
+			o := h.options("a", f)
+			o.Rehash = true
+			if result, err := at(store).Publish(t.Context(), o); err != nil || result.Uploaded != uploaded && !cutShort {
+				t.Errorf("with %s damaged, %d bytes were uploaded, and the error is %v", damaged, result.Uploaded, err)
+			}
+			h.publish("b", f)
 			h.checkWhole()
 		}
 	}
@@ -377,7 +403,7 @@ func TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten(t *testing.T) {
 	tree, err := r.scan(o)
 	must(t, err)
 	tree.cut = h.state().list.Cut
-	m, spared := r.readMemo(tree, false), ""
+	m, spared := tree.memo, ""
 	for i, entry := range tree.subject.Listed {
 		if m.recall(i, make([]byte, memoSum), new(digest.Sum)) {
 			spared += entry.Name + " "
@@ -387,8 +413,29 @@ func TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten(t *testing.T) {
 	if h.checkWhole(); err != nil || spared != "kept small " {
 		t.Fatalf("the memo spares %q, and the error is %v", spared, err)
 	}
-	o.Name, o.Rehash, h.known["c"] = "c", true, h.known["b"]
+	o.Name, r.Memo, h.known["c"] = "c", "", h.known["b"]
 	if afresh, err := r.Publish(t.Context(), o); err != nil || afresh.Release.Seal != second.Release.Seal {
 		t.Errorf("without the memo the seal is another, or there is the error %v", err)
+	}
+}
+
+func TestAFolderThatChangesWhileItIsReadIsNotPublished(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []string{"", "other", "a"} {
+		h, f := newHistory(t, newMemory()), files{"f": "same"}
+		if earlier != "" {
+			h.publish(earlier, f)
+			h.publish("base", files{"b": "base"})
+		}
+		o, before := h.options("a", f), h.summary()
+		_, err := at(hooked{h.store, func(c call, do func() error) error {
+			if c.key == probeName { // which comes after the scan
+				must(t, os.WriteFile(o.Dir+"/late", nil, 0o644))
+			}
+			return do()
+		}}).Publish(t.Context(), o)
+		if err == nil || !strings.Contains(err.Error(), "changed while") || h.summary() != before || len(h.state().list.Unfinished) > 0 {
+			t.Errorf("after %q: the error is %v, and the releases are %q", earlier, err, h.summary())
+		}
 	}
 }

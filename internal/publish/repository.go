@@ -13,6 +13,7 @@
 //	repository.go  reads the state, and changes it
 //	publish.go     the steps of a publish; survey.go reads the folder, layout.go places its files, and upload.go writes them
 //	memo.go        spares reading the files that nobody has written to
+//	damage.go      reads objects back, for --rehash
 //	changes.go     what a publish would change, for --dry-run
 //	point.go       moves the pointer
 //	forget.go      forgets a release, and deletes what is unused
@@ -138,6 +139,8 @@ func (r *Repository) load(ctx context.Context) (*state, error) {
 			return s, nil
 		} else if b, err = r.readMeta(ctx, s, p.List); err == errOvertaken {
 			continue
+		} else if errors.Is(err, repo.ErrDamaged) {
+			return nil, fmt.Errorf("%w; %s", err, repo.RestoreAdvice)
 		} else if err != nil {
 			return nil, err
 		}
@@ -159,7 +162,9 @@ func (r *Repository) loadOrEmpty(ctx context.Context) (*state, error) {
 	var notEmpty error
 	err = r.retry(ctx, func() error {
 		return r.Store.List(ctx, func(o storage.Object) error {
-			if o.Key != probeName && o.TempOf != probeName && o.TempOf != repo.PointerName {
+			if repo.Key(o.Key).Valid() {
+				notEmpty = fmt.Errorf("%w: it has objects, but no %s; %s", repo.ErrDamaged, repo.PointerName, repo.RestoreAdvice)
+			} else if o.Key != probeName && o.TempOf != probeName && o.TempOf != repo.PointerName {
 				notEmpty = fmt.Errorf("the URL is neither empty nor a repository: it has %.200q, and no %s; publish to a new folder or prefix", o.Key, repo.PointerName)
 			}
 			return notEmpty
@@ -173,11 +178,8 @@ func (r *Repository) loadOrEmpty(ctx context.Context) (*state, error) {
 	return s, err
 }
 
-// create makes the repository of a state from loadOrEmpty, unless it exists. The pointer comes before any other object.
+// create makes the repository of an empty state, unless another publisher has. The pointer comes before any other object.
 func (r *Repository) create(ctx context.Context, s *state) error {
-	if s.version != "" {
-		return nil
-	}
 	err := r.retry(ctx, func() error {
 		s.Write = rand.Text()
 		return r.Store.Swap(ctx, repo.PointerName, "", encode(s.Pointer))

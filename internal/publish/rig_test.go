@@ -210,6 +210,11 @@ func (m *memory) Read(_ context.Context, key string) ([]byte, string, error) {
 	return data, versionOf(data), nil
 }
 
+func (m *memory) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	data, _, err := m.Read(ctx, key)
+	return io.NopCloser(bytes.NewReader(data)), err
+}
+
 func (m *memory) Create(ctx context.Context, key string, size int64, body io.Reader) error {
 	data := make([]byte, size)
 	if _, err := io.ReadFull(body, data); err != nil {

@@ -285,6 +285,12 @@ func testAWeek(p place) {
 	if freed := p.forget("tue"); freed < smallFile {
 		p.Fatalf("only %d bytes were freed", freed)
 	}
+	again := p.options("mon", mon)
+	again.Rehash = true
+	if r, err := at(p.store).Publish(p.Context(), again); err != nil || r.Uploaded != 0 {
+		p.Fatalf("reading the objects back gave %+v, and the error %v", r, err)
+	}
+	p.forget("tue")
 	p.nodesGet("tue", nil)
 	p.nodesGet("mon", mon)
 	p.checkWhole()

@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -34,14 +36,16 @@ type tree struct {
 	memo     *memo
 	// release lacks its time and its objects.
 	release repo.Release
-	// Hashed is nil until hash has been called.
+	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
+	stoodStill func() error
 	*seal.Hashed
 }
 
 // scan walks the folder, and reads no file.
 func (r *Repository) scan(o Options) (*tree, error) {
 	r.Progress.begin("scanning", 0)
-	began := time.Now()
+	began, remembered := time.Now(), make(chan *memo, 1)
+	go func() { remembered <- readMemo(r.Memo, o.Rehash) }()
 	folder, err := seal.Scan(o.Dir, seal.ScanOptions{CopyUnsafeLinks: o.CopyUnsafeLinks})
 	if err != nil {
 		return nil, err
@@ -63,9 +67,14 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	if t.release.Files == 0 {
 		return nil, fmt.Errorf("%s has no files; check that its file system is mounted", o.Dir)
 	}
+	t.memo = <-remembered
+	t.memo.tree, t.memo.proven = t, make([]bool, len(t.statuses))
 	t.subject.Mounts = sourcefolder.MountsAbove(o.Dir, t.subject.Listed)
 	r.warnOf(slices.DeleteFunc(slices.Clone(folder.Skipped), func(name string) bool { return dataset.HasName(t.subject.Listed, name) }),
 		"some entries are left out, since they are not files, folders or links that lead to any")
+	if _, err := os.Lstat(filepath.Join(o.Dir, seal.TreeName)); err == nil {
+		r.Log.Warn("the folder's own seal is left out, since the release has another", "name", seal.TreeName)
+	}
 	r.warnOf(folder.Outward, "some links may lead out of the folder, and nodes get them as links; to publish what they lead to, add --copy-unsafe-links")
 	r.warnOf(folder.Unseen, "some folders behind links lead in a circle, and are left out")
 	return t, nil
@@ -114,7 +123,7 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 	}
 	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
 	step := r.Progress.begin("reading", t.release.Bytes)
-	memo := r.readMemo(t, o.Rehash)
+	memo := t.memo
 	t.subject.Recall = func(file int, pieces []byte, sum *digest.Sum) bool {
 		known := memo.recall(file, pieces, sum)
 		if known {
@@ -130,21 +139,21 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 		memo.opened(f.Name, file)
 		return &watched{file, ctx, step}, nil
 	})
-	t.memo, memo.records, memo.offsets = memo, nil, nil
+	memo.records, memo.offsets = nil, nil
 	if err != nil {
 		return err
 	}
-	var naming sync.WaitGroup
-	defer naming.Wait()
-	naming.Go(func() {
-		sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
-		t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
+	t.stoodStill = sync.OnceValue(func() error {
+		changed, err := t.folder.Changed()
+		if changed {
+			return fmt.Errorf("%s changed while it was being read; publish it once it is complete", o.Dir)
+		}
+		return err
 	})
-	changed, err := t.folder.Changed()
-	if changed {
-		return fmt.Errorf("%s changed while it was being read; publish it once it is complete", o.Dir)
-	}
-	return err
+	go t.stoodStill()
+	sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
+	t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
+	return nil
 }
 
 // contentOf returns repo.Release.Content. A later mete must give the same, or it would refuse to publish a name again.
@@ -167,7 +176,7 @@ func (t *tree) private() string {
 	if t.subject.TopMode&othersEnter == 0 {
 		return "."
 	}
-	for _, f := range t.Files {
+	for _, f := range t.subject.Listed {
 		if f.Mode.IsRegular() && f.Mode&othersRead == 0 || f.Mode.IsDir() && f.Mode&othersEnter == 0 {
 			return f.Name
 		}

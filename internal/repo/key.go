@@ -83,7 +83,10 @@ type Place struct {
 	Offset int64
 }
 
-func (p Place) String() string { return string(p.Key) + "@" + strconv.FormatInt(p.Offset, 10) }
+func (p Place) String() string {
+	var room [128]byte
+	return string(strconv.AppendInt(append(append(room[:0], p.Key...), '@'), p.Offset, 10))
+}
 
 // ParsePlace returns the place of a file of some size, given its Object.
 func ParsePlace(object string, size int64) (Place, error) {

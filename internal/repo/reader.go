@@ -58,7 +58,7 @@ func (r Reader) List(ctx context.Context, p *Pointer) (*List, error) {
 		} else if now.List != p.List {
 			return nil, errReplaced
 		} else if source.Absent(err) {
-			err = fmt.Errorf("%w, or a cache has kept an old %s: the list %s is missing", ErrDamaged, PointerName, p.List)
+			err = fmt.Errorf("%w, or a cache has kept an old %s: the list %s is missing; %s", ErrDamaged, PointerName, p.List, RestoreAdvice)
 		}
 	}
 	if err != nil {
@@ -68,7 +68,7 @@ func (r Reader) List(ctx context.Context, p *Pointer) (*List, error) {
 }
 
 // errReplaced may pass, for a caller that reads the pointer again.
-var errReplaced = errors.New("the repository changed while its list of releases was being read")
+var errReplaced = errors.New("the repository changed while it was being read")
 
 // Find returns the release with this name, or the current one for Current. Its error is ErrNoRelease if there is none.
 // It reads the list only for a release that the pointer does not name. Another attempt needs a newer pointer.
@@ -88,7 +88,12 @@ func (r Reader) Find(ctx context.Context, p *Pointer, name string) (Release, err
 	return l.Find(name)
 }
 
-func (r Reader) whole(ctx context.Context, name string, limit int64) ([]byte, error) {
+func (r Reader) whole(ctx context.Context, name string, limit int64) (_ []byte, err error) {
+	defer func() {
+		if errors.Is(err, source.ErrChanged) { // as in a folder whose pointer is replaced in mid-read
+			err = errReplaced
+		}
+	}()
 	body, err := r.Vault.Open(ctx, dataset.File{Name: name}, 0, backend.WholeFile)
 	if err != nil {
 		return nil, err

@@ -109,6 +109,9 @@ var (
 	ErrDamaged      = backend.Mark(errors.New("the repository is damaged"), source.ErrInconsistent)
 )
 
+// RestoreAdvice is the way on from a pointer that is lost, or is older than the rest of the repository.
+const RestoreAdvice = `if the pointer was lost or put back from a copy, see "Restore the pointer" in docs/releases.md`
+
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // CheckName says why a release cannot have this name. A name that passes is safe as a file's.

@@ -21,11 +21,12 @@ import (
 type azureStore struct {
 	container *container.Client
 	prefix    string
+	getter
 }
 
 func openAzure(location string, o backend.Options) (Store, error) {
 	c, prefix, err := azure.Connect(location, o)
-	return azureStore{c, prefix}, err
+	return azureStore{c, prefix, azureStore{container: c, prefix: prefix}.get}, err
 }
 
 func (s azureStore) blob(key string) *blockblob.Client {
@@ -39,12 +40,9 @@ func valueOf[T any](p *T) (v T) {
 	return v
 }
 
-func (s azureStore) Read(ctx context.Context, key string) ([]byte, string, error) {
+func (s azureStore) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
 	answer, err := s.blob(key).DownloadStream(ctx, nil)
-	if err != nil {
-		return nil, "", classify("reading "+key, azure.Explain(err))
-	}
-	return readAll(key, answer.Body, string(valueOf(answer.ETag)))
+	return answer.Body, string(valueOf(answer.ETag)), azure.Explain(err)
 }
 
 func azureCondition(version string) *blob.AccessConditions {

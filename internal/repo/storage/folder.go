@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/disk"
+	"mete/internal/repo"
 	"mete/internal/source/backend"
 )
 
@@ -38,8 +40,8 @@ func NewFolder(fsys disk.FS, root string) (*Folder, error) {
 	return &Folder{fsys: fsys, root: path.Clean(root), unsynced: map[string]bool{}}, err
 }
 
-// Open reports whether the folder exists, and every user who can reach it may enter it.
-func (f *Folder) Open() bool {
+// Public reports whether the folder exists, and every user who can reach it may enter it.
+func (f *Folder) Public() bool {
 	info, err := f.fsys.Stat(f.root)
 	return err == nil && info.Perm&0o001 != 0
 }
@@ -53,6 +55,41 @@ func (f *Folder) Read(_ context.Context, key string) ([]byte, string, error) {
 		return nil, "", fmt.Errorf("%s: %w", f.path(key), ErrAbsent)
 	}
 	return data, hashOf(data), err
+}
+
+func (f *Folder) Open(_ context.Context, key string) (io.ReadCloser, error) {
+	file, err := f.fsys.OpenFile(f.path(key), os.O_RDONLY)
+	if disk.Missing(err) {
+		return nil, fmt.Errorf("%s: %w", f.path(key), ErrAbsent)
+	} else if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, 0, math.MaxInt64), file}, nil
+}
+
+// conform gives a new file the pointer's permissions, or opens a folder to whoever may use the pointer. Otherwise one
+// command under another umask would shut a web server out of every release.
+func (f *Folder) conform(name string) error {
+	pointer, exists, err := disk.Stat(f.fsys, f.path(repo.PointerName))
+	if !exists {
+		return err
+	}
+	info, err := f.fsys.Stat(name)
+	want := pointer.Perm & (disk.AllRead | disk.AllWrite)
+	if info.Type.IsDir() {
+		want |= info.Perm | want&disk.AllRead>>2
+	}
+	if err != nil || info.Perm == want {
+		return err
+	}
+	access, err := disk.AccessOf(f.fsys, name, info)
+	if access.Perm = want; err == nil {
+		err = f.fsys.SetAccess(name, access)
+	}
+	return err
 }
 
 func hashOf(data []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(data)) }
@@ -100,6 +137,7 @@ func (f *Folder) write(ctx context.Context, name string, size int64, body io.Rea
 		return disk.Explain(err)
 	}
 	defer func() { err = disk.Explain(cmp.Or(err, file.Close())) }()
+	_ = f.conform(name) // a file system may have no modes, or the file may have been cleared away
 	buf := copyBuffers.Get().(*[copyBytes]byte)
 	defer copyBuffers.Put(buf)
 	for at := int64(0); at < size; at += copyBytes {
@@ -150,6 +188,9 @@ func (f *Folder) syncFolders() error {
 	syncs.SetLimit(16)
 	for folder := range f.unsynced {
 		syncs.Go(func() error {
+			if len(folder) > len(f.root) {
+				_ = f.conform(folder) // it may be another user's
+			}
 			if err := f.fsys.SyncDir(folder); len(folder) >= len(f.root) { // one above the top may be closed to this user, or on a read-only disk
 				return err
 			}

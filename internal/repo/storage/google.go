@@ -27,11 +27,14 @@ import (
 // A googleStore is a prefix on Google Cloud Storage. A version is a generation.
 //
 // It speaks the JSON API itself, since either of Google's clients would add megabytes to every idle node; see journal/repository.md.
-type googleStore struct{ *gcs.Connection }
+type googleStore struct {
+	*gcs.Connection
+	getter
+}
 
 func openGoogle(location string, o backend.Options) (Store, error) {
 	c, err := gcs.Connect(location, o)
-	return googleStore{c}, err
+	return googleStore{c, googleStore{Connection: c}.get}, err
 }
 
 // A googleObject has the fields of the API's resource that a write sets.
@@ -68,12 +71,12 @@ func written(resp *http.Response, err error) error {
 	return err
 }
 
-func (s googleStore) Read(ctx context.Context, key string) ([]byte, string, error) {
+func (s googleStore) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
 	resp, err := s.send(ctx, http.MethodGet, "", s.pathOf(key), url.Values{"alt": {"media"}}, "", nil)
 	if err != nil {
-		return nil, "", classify("reading "+key, err)
+		return nil, "", err
 	}
-	return readAll(key, resp.Body, resp.Header.Get("X-Goog-Generation"))
+	return resp.Body, resp.Header.Get("X-Goog-Generation"), nil
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

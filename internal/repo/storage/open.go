@@ -119,8 +119,19 @@ func deleteError(key string, err error) error {
 	return nil
 }
 
-// readAll reads and closes the body of an answer.
-func readAll(key string, body io.ReadCloser, version string) ([]byte, string, error) {
+// A getter makes a Store's Read and Open of the one request that they share.
+type getter func(ctx context.Context, key string) (body io.ReadCloser, version string, err error)
+
+func (get getter) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, _, err := get(ctx, key)
+	return body, classify("reading "+key, err)
+}
+
+func (get getter) Read(ctx context.Context, key string) ([]byte, string, error) {
+	body, version, err := get(ctx, key)
+	if err != nil {
+		return nil, "", classify("reading "+key, err)
+	}
 	defer body.Close()
 	data, err := io.ReadAll(body)
 	if err != nil {

@@ -15,19 +15,22 @@ import (
 )
 
 // An s3Store is a prefix on S3, or on a store that speaks like it. A version is an ETag.
-type s3Store struct{ *s3source.Connection }
+type s3Store struct {
+	*s3source.Connection
+	getter
+}
 
 func openS3(ctx context.Context, location string, o backend.Options) (Store, error) {
 	c, err := s3source.Connect(ctx, location, o)
-	return s3Store{c}, err
+	return s3Store{c, s3Store{Connection: c}.get}, err
 }
 
-func (s s3Store) Read(ctx context.Context, key string) ([]byte, string, error) {
+func (s s3Store) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
 	object, err := s.Client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key)})
 	if err != nil {
-		return nil, "", classify("reading "+key, s.Explain(err))
+		return nil, "", s.Explain(err)
 	}
-	return readAll(key, object.Body, aws.ToString(object.ETag))
+	return object.Body, aws.ToString(object.ETag), nil
 }
 
 // abortPatience is how long a failed or interrupted upload may take to give up its parts, which would otherwise be billed.

@@ -1,5 +1,5 @@
 // Package storage writes to the places where a repository can lie: a folder, S3, Google Cloud Storage and Azure.
-// Each offers the same few operations, and none of them knows a repository's layout.
+// Each offers the same few operations.
 package storage
 
 import (
@@ -13,6 +13,8 @@ import (
 type Store interface {
 	// Read returns an object and its version, or ErrAbsent.
 	Read(ctx context.Context, key string) (data []byte, version string, err error)
+	// Open is Read for an object of any size. An error in mid-read is as the system gave it.
+	Open(ctx context.Context, key string) (io.ReadCloser, error)
 	// Create writes an object of the given size unless the key is taken, which is ErrCondition. If body fails, no object appears.
 	Create(ctx context.Context, key string, size int64, body io.Reader) error
 	// Swap writes a small object if the key still has a version, or with "" if there is no such object. Otherwise it returns ErrCondition.
