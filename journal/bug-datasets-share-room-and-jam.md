@@ -14,6 +14,9 @@ when no other is running. It is checked again once it has inherited, and fails t
 by the time that `a` is published. So the order is that of the newest time in each release, and on a tight disk a sync first has the other datasets look at their vaults,
 for ten seconds at most. Taking the room back from a running sync was rejected, as that would drop saved chunks.
 
+**Room that comes late.** A trial with four nodes showed that a pruned version's room is not free at once: a job keeps its delta bases open for a minute after it is done.
+The next dataset then failed, and its nodes' retries fell out of step. It now waits for that minute if it does not fit. Closing the bases early would be quicker, and is not built.
+
 **Limits.** Separate processes share no account. Nodes can still disagree if a release's times are older than its publication. A jam that exists already, with more saved
 than the disk can finish, clears only if `--keep` has an age and there are old versions to give up, or if the operator frees room.
 

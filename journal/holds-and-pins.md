@@ -38,3 +38,10 @@ One use of a time is left, in `agent/upgrade.go`. It runs once, for a folder wit
 
 One hash of the digest, modes and links was not enough to name content. A seal that arrives late adds modes to the same release, and would have ended the pin.
 So `contentID` also says where its sums came from, and sums of different origin are not compared.
+
+The outside check new-roster-undoes-rollback waited for a `failed` event. It holds with this one change:
+
+    -need(lambda: all(run.said("failed") for run in runs), 30, "the agents to report the link")
+    +need(lambda: all(run.said("pinned") for run in runs), 30, "the agents to report the link")
+
+pruning-deletes-running-jobs-data holds as it is, and with `--keep 1` added to its agent. `bench/holds.sh` runs the whole job on real processes.

@@ -112,3 +112,36 @@ func TestTheFormsOfKeep(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoGetsTheRoomOfADisk(t *testing.T) {
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	free, _ := s.space()
+	needs := func(tenths, published int64, granted bool) tenant {
+		need := free / 10 * tenths
+		return tenant{claim: claim{published: published, total: need, need: need, granted: granted, out: s.path(version{})}}
+	}
+	for name, c := range map[string]struct {
+		self, other tenant
+		goes        bool
+	}{
+		"both fit":                             {needs(3, 2, false), needs(3, 1, true), true},
+		"a later release is running":           {needs(7, 1, false), needs(7, 2, true), false},
+		"an earlier release is waiting":        {needs(7, 2, false), needs(7, 1, false), false},
+		"a later release is waiting":           {needs(7, 1, false), needs(7, 2, false), true},
+		"an earlier release cannot fit":        {needs(7, 2, false), needs(20, 1, false), true},
+		"it cannot fit, and another can":       {needs(20, 1, false), needs(7, 2, false), false},
+		"it may not fit, and nobody else asks": {needs(20, 1, false), tenant{}, true},
+		"pruned files are still open":          {needs(20, 1, false), tenant{freeing: time.Now().Add(time.Hour)}, false},
+		"the other is on another disk":         {needs(7, 2, false), tenant{device: 1, claim: needs(7, 1, true).claim}, true},
+	} {
+		a := &agent{versions: s}
+		room := Room{tenants: map[*agent]tenant{a: c.self, new(agent): c.other}}
+		if goes := room.grant(a) == nil; goes != c.goes {
+			t.Errorf("%s: the sync goes: %t", name, goes)
+		}
+	}
+}

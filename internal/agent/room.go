@@ -19,6 +19,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/event"
+	"mete/internal/recipe/exchange"
 	"mete/internal/state"
 )
 
@@ -36,9 +37,12 @@ type Room struct {
 
 // A tenant is what a Room knows of one agent.
 type tenant struct {
-	device uint64
-	size   int64 // of its last job; 0 if it has had none
-	claim  claim // zero unless a sync of its needs room
+	dataset string
+	device  uint64
+	size    int64 // of its last job; 0 if it has had none
+	claim   claim // zero unless a sync of its needs room
+	// freeing is when the room of the versions that it has just pruned will be free. Its job may have their files open until then, to make deltas.
+	freeing time.Time
 }
 
 // A claim is the room that one sync needs.
@@ -90,6 +94,11 @@ func (r *Room) leave(a *agent) {
 // release ends an agent's claim.
 func (r *Room) release(a *agent) { r.update(a, func(t *tenant) { t.claim = claim{} }) }
 
+// pruned notes that an agent's job has just pruned.
+func (r *Room) pruned(a *agent) {
+	r.update(a, func(t *tenant) { t.freeing = time.Now().Add(exchange.RetiredFor + time.Second) })
+}
+
 // neighbours returns the other agents on a's disk.
 func (r *Room) neighbours(a *agent) map[*agent]tenant {
 	r.mu.Lock()
@@ -120,6 +129,9 @@ func (r *Room) grant(a *agent) (ahead []string) {
 		c, otherFits := other.claim, other.claim.need <= free
 		if c.granted {
 			running = append(running, c)
+		} else if c.need == 0 && time.Now().Before(other.freeing) {
+			ahead = append(ahead, other.dataset)
+			continue
 		} else if c.need == 0 || fits && !otherFits || fits == otherFits && self.claim.before(c) {
 			continue
 		}
@@ -145,7 +157,7 @@ const (
 // awaitRoom returns when the working version may take its room, or ctx has ended. model is the version that it may share files with.
 func (t *target) awaitRoom(ctx context.Context, model version) error {
 	total := roomFor(t.job.Files, func(*dataset.File) bool { return true })
-	t.Room.update(t.agent, func(self *tenant) { self.device, self.size = t.versions.device(), total })
+	t.Room.update(t.agent, func(self *tenant) { self.dataset, self.device, self.size = t.host.Name(), t.versions.device(), total })
 	if t.Room.Agents < 2 || !gone(t.versions.path(t.working)) {
 		return nil
 	}

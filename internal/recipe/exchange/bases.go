@@ -16,8 +16,8 @@ const (
 	maxAnchors = 1 << 18 // in all indexes, if the old files are as large as the new
 	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
 	indexWait = time.Second
-	// retiredFor is how long a peer that is done can still make recipes for those that are not.
-	retiredFor = time.Minute
+	// RetiredFor is how long a peer that is done can still make recipes for those that are not.
+	RetiredFor = time.Minute
 )
 
 // bases are the previous versions of the job's files.
@@ -106,7 +106,7 @@ func (all *bases) retire() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if !all.retired {
-		all.retired, all.closing = true, time.AfterFunc(retiredFor, all.close)
+		all.retired, all.closing = true, time.AfterFunc(RetiredFor, all.close)
 	}
 }
 
