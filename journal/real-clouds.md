@@ -10,6 +10,7 @@ The figures are from the testers' checks: three peers and a mock store on one bu
 - An expired AWS session is final if its keys came from the environment, a pipe, or a file with no name, as `stage` sends.
   The answer to a `HEAD` has no code, so a 400 under a session is followed by a listing of one key, which shows the code and costs no chunk.
 - I first made that `HEAD` wait for a file's keys, as a listing does. `TestRenewedCredentialsAreTakenUp` wants it final if the file has nothing newer, and it is again.
+  So the two differ, as they did in a45b5564: with an expired session in a file, the listing of a tree waits for new keys, and the `HEAD` of a single object fails.
 - Google's library turns most errors into text, and mete searched that for a status. Now a wrapper round the token client notes how its last request fared.
   An error with no request behind it lies in the credentials, and is final unless they have worked before.
 - A Google machine with no service account counts as anonymous. `METE_GCS_ANONYMOUS` is for credentials that exist and cannot work.
