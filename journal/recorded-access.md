@@ -32,6 +32,20 @@ publishing, repairs, rollbacks and edits of the file all call it. Whatever diffe
   A list stays with its inode, so it can be recorded later, before the file changes.
 - **Old state needs no importer of its own.** A copy with no table is treated as one whose table is lost, with the receipt's `Withheld` bits added back.
 
+## Found after the first form
+
+| Find | Cause | Test |
+|---|---|---|
+| `** mode=700` made an older release's files executable, in a trial with real processes | That release had not recorded the source's modes, so nothing narrowed the rule. The file's own mode now stands in | `TestARuleOpensNoVersionWithoutGrantsBeyondItsSource` |
+| A rollback left a hook's index open | The table has only the dataset's names, and the old code had walked the disk | `TestARollbackClosesAHooksFileWhereTheOperatorHad` |
+| An unseen `chmod 644` overturned a line that was written after it | Nothing tells which came first, so the closing now wins | A row of `TestDamagedRecordsOfAccessOpenNothing` |
+
+## Cost
+
+`get` from a path, 100,000 small files, three cores of a busy machine, one run each, so only the order of size counts. Processor seconds, before and after:
+a first copy 27.0 and 26.8; a rerun 6.1 and 8.0; one changed file 14.9 and 14.1; the same after `chmod -R` 15.4 and 19.3. That `chmod -R` became one line. The table took 1.2 MB.
+A rerun costs more because it now reads every file's access list.
+
 ## For whoever replaces the staging folder
 
 `planAccess`, `apply` and `commit` need only a tree on the stage, and the lock of the overrides around all three. A staged file that is the last copy's own inode

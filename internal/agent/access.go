@@ -122,7 +122,7 @@ func (s *versions) closeAsLast(v version) error {
 	} else if err := o.Notice(s.path(last), !s.shutAfterTurn(last)); err != nil {
 		return err
 	}
-	return o.Admit(s.path(v))
+	return o.Admit(s.path(v), s.path(last), false)
 }
 
 // shutAfterTurn reports whether the top of a version has had a chmod since Current was turned to another. An operator who
@@ -143,5 +143,5 @@ func (s *versions) closeAsElsewhere(v version) error {
 	if err != nil {
 		return err
 	}
-	return o.Admit(s.path(v), elsewhere)
+	return o.Admit(s.path(v), elsewhere, true)
 }

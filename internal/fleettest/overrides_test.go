@@ -75,6 +75,18 @@ func TestARunningAgentRecordsAChmodAndClosesItsOtherVersions(t *testing.T) {
 	})
 }
 
+func TestARollbackClosesAHooksFileWhereTheOperatorHad(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		index := filepath.Join(k.link(), "index")
+		k.Must(os.WriteFile(index, nil, 0o644))
+		k.release("B")
+		k.Must(os.WriteFile(index, nil, 0o600))
+		if k.again(func() { k.turnTo("A") }); k.modeOf("index") != 0o600 {
+			k.Errorf("it has mode %v", k.modeOf("index"))
+		}
+	})
+}
+
 func TestShuttingARejectedVersionClosesNoOther(t *testing.T) {
 	runKeeper(t, nil, func(k keeper) {
 		top, file := k.modeOf(""), k.modeOf("db")
@@ -129,6 +141,13 @@ func TestDamagedRecordsOfAccessOpenNothing(t *testing.T) {
 		"both are": func(k keeper) {
 			k.Must(os.Remove(k.overridesPath()))
 			k.Must(os.WriteFile(grants(k), make([]byte, 9000), 0o600))
+		},
+		"a chmod and a line disagree": func(k keeper) {
+			k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o640))
+			k.Agent(k.flags...).Await(switchedEvent)
+			k.Stop()
+			k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o644))
+			k.override("db file-mode=600\n")
 		},
 		"an open backup of the file is restored": func(k keeper) {
 			k.Must(os.Rename(k.WriteFile("backup", []byte("B")), filepath.Join(k.link(), "db")))

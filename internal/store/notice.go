@@ -119,7 +119,11 @@ func (c *standing) observe(fsys disk.FS, how scrutiny, name string, g grant) (gr
 	if seen != before {
 		// Another inode may come from a backup, or from an editor, and be as open as it was long ago.
 		same := recorded && g.ID == info.ID
-		trusted := func(f overrides.Field) bool { return how.trusted && (same || !c.rules.Cover(name, f)) }
+		// If the overrides have been edited too, nothing tells which came first.
+		edited := overrides.Changes(before, due, folder)
+		trusted := func(f overrides.Field) bool {
+			return how.trusted && (same && (!edited.Has(f) || g.Refused != 0) || !c.rules.Cover(name, f))
+		}
 		g, allowed = c.weigh(name, g, before, seen, trusted, same)
 	}
 	if name == "" {

@@ -179,9 +179,9 @@ func (o *Overrides) NoticeTop(a disk.Access, folder bool) error {
 	return rules.save()
 }
 
-// Admit gives the access that is due to a copy that is about to come into use. Whatever the operator has closed there stays closed, and is
-// recorded. So is whatever is closed in the folders that have been in use in its place, which are no copies of mete's.
-func (o *Overrides) Admit(out string, foreign ...string) error {
+// Admit gives the access that is due to a copy that is about to come into use, in place of another. Whatever the operator has closed there
+// stays closed, and is recorded. So is whatever is closed in the other, if that is a foreign folder and no copy of mete's.
+func (o *Overrides) Admit(out, other string, foreign bool) error {
 	defer o.lock()()
 	c, err := o.open(out, Policy{})
 	if c == nil {
@@ -190,12 +190,17 @@ func (o *Overrides) Admit(out string, foreign ...string) error {
 	if err := c.notice(scrutiny{}); err != nil {
 		return err
 	}
-	for _, folder := range foreign {
-		if err := c.notice(scrutiny{elsewhere: folder}); err != nil {
-			return err
-		}
+	if foreign {
+		err = c.notice(scrutiny{elsewhere: other})
+	} else {
+		other, err = state.Locate(other)
 	}
-	return c.follow(nil)
+	if err != nil {
+		return err
+	} else if err := c.follow(nil); err != nil {
+		return err
+	}
+	return c.closeAdded(other)
 }
 
 // Watch records what the operator has changed in the copy that is in use, applies the overrides to it, and closes the other copies
