@@ -53,9 +53,9 @@ type Repository struct {
 const probeName = "mete-probe"
 
 const (
-	// tries is how often a call is made while it fails in a way that may pass. The stores' libraries repeat each request too.
-	tries                = 6
-	firstPause, maxPause = 20 * time.Millisecond, 5 * time.Second
+	// tries is how often a call is made while it fails in a way that may pass, which takes about a minute. The stores' libraries repeat each request too.
+	tries                = 10
+	firstPause, maxPause = 20 * time.Millisecond, 15 * time.Second
 	// atOnce is how many objects are read, written or deleted together.
 	atOnce = 16
 )

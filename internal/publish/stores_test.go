@@ -37,7 +37,7 @@ import (
 
 // This file runs one suite against every kind of store. A real server is skipped unless its program is on the PATH.
 
-// A site is a server, or a folder. url returns that of a new and empty prefix, and is nil for a store that only this process can reach.
+// A site is a server or a folder. url returns that of a new and empty prefix, and is nil for the store in memory.
 type site struct {
 	url     func() string
 	options source.Options
@@ -223,6 +223,9 @@ func testLargeObjects(p place) {
 	must(p, p.store.Create(p.Context(), "large", size, struct{ io.Reader }{strings.NewReader(data)}))
 	if string(p.read("large")) != data || len(p.objects()) != 1 {
 		p.Fatalf("the object is wrong, or not alone: %v", p.objects())
+	}
+	if err := p.store.Create(p.Context(), "large", size, struct{ io.Reader }{strings.NewReader(data)}); err != nil { // a store may take the same bytes again
+		p.expect(storage.ErrCondition, err, "a large object whose key is taken")
 	}
 	if testsize.Full { // more parts than Google joins at once
 		data = strings.Repeat(data, 16)

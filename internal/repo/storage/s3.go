@@ -45,13 +45,24 @@ func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Rea
 		}
 		return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
 	}
-	uploader := transfermanager.New(s.Client, func(o *transfermanager.Options) {
+	uploader := transfermanager.New(discreetClient{s.Client, s.Explain}, func(o *transfermanager.Options) {
 		o.PartSizeBytes, o.MultipartUploadThreshold, o.Concurrency, o.FailTimeout = partSize, partSize, atOnce, abortPatience
 		o.RequestChecksumCalculation = s.Client.Options().RequestChecksumCalculation
 	})
 	_, err := uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key), Body: body, ContentLength: &size,
 		IfNoneMatch: new("*"), ContentType: new(objectType), CacheControl: new(objectCaching)})
 	return classify("writing "+key, s.Explain(err))
+}
+
+// A discreetClient explains the one error that the uploader writes to the log by itself, since a store's own words may quote the signed request.
+type discreetClient struct {
+	*s3.Client
+	explain func(error) error
+}
+
+func (c discreetClient) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput, o ...func(*s3.Options)) (*s3.CompleteMultipartUploadOutput, error) {
+	out, err := c.Client.CompleteMultipartUpload(ctx, in, o...)
+	return out, c.explain(err)
 }
 
 func (s s3Store) Swap(ctx context.Context, key, version string, data []byte) error {
