@@ -252,6 +252,7 @@ func TestEachOldMarkBecomesTheEvidenceThatItShows(t *testing.T) {
 		}, ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			s := newOldState(t, c.changes...)
 			c.write(s)
 			if got := s.converted(); got != c.want {

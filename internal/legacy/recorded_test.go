@@ -13,15 +13,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
 	"mete/internal/facts"
 	"mete/internal/state"
+	"mete/internal/testsize"
 )
 
 // These tests convert the states that the real earlier releases left. cmd/mete records those, and syncs on from each.
@@ -100,6 +100,7 @@ func TestEveryChunkThatAnEarlierReleaseSavedGetsATrueFact(t *testing.T) {
 	}
 	for _, archive := range archives {
 		t.Run(strings.TrimPrefix(archive, recorded+"/"), func(t *testing.T) {
+			t.Parallel()
 			dir, outputs := unpack(t, archive)
 			before, sure, chunks := contents(t, dir), map[int64]bool{}, int64(0)
 			for _, out := range outputs {
@@ -152,55 +153,67 @@ func TestEveryChunkThatAnEarlierReleaseSavedGetsATrueFact(t *testing.T) {
 	}
 }
 
-// distinct describes a log's facts, whatever their order, and however often each is there.
-func distinct(t *testing.T, folder state.Folder) (lines []string) {
+// distinct returns a log's facts and retractions, whatever their order, and however often each is there.
+func distinct(t *testing.T, folder state.Folder) map[any]bool {
+	type value struct {
+		facts.Fact
+		file dataset.File
+		why  facts.Evidence
+	}
+	set := map[any]bool{}
 	all, retractions := scan(t, folder)
 	for _, f := range all {
-		lines = append(lines, fmt.Sprint(f.File.Name, f.File.Version, f.Off, f.Len, f.Hasher, f.Hash, *f.Why))
+		v := value{f, *f.File, *f.Why}
+		v.File, v.Why = nil, nil
+		set[v] = true
 	}
 	for _, r := range retractions {
-		lines = append(lines, fmt.Sprint(r.Why, r.At, r.Job))
+		r.File = nil
+		set[r] = true
 	}
-	slices.Sort(lines)
-	return slices.Compact(lines)
+	return set
 }
 
 // The old records are only read, as the test above shows. So it is the disk of the new log that is stopped at each of its operations.
 func TestAKillOrAPowerCutAtAnyStepOfAConversionLosesNothing(t *testing.T) {
 	t.Parallel()
-	outputs := []string{failedJob(t)}
+	t.Run("a failed job", func(t *testing.T) { stopAtEachStep(t, failedJob(t)) })
 	for _, name := range []string{"a45b5564/get-archived", "a45b5564/get-second-half", "a45b5564/get-killed", "0790001/get-seal-second-half"} {
-		_, found := unpack(t, filepath.Join(recorded, name+".tgz"))
-		outputs = append(outputs, found...)
+		t.Run(name, func(t *testing.T) {
+			_, outputs := unpack(t, filepath.Join(recorded, name+".tgz"))
+			stopAtEachStep(t, outputs[0])
+		})
 	}
-	for _, out := range outputs {
-		from := state.At(disk.OS, out)
-		newLog := func() (*memfs.FS, state.Folder) {
-			mem := memfs.New()
-			to := state.At(mem, "/out")
-			check(t, errors.Join(to.Create(), to.SyncNames()))
-			return mem, to
-		}
-		_, to := newLog()
-		check(t, convert(from, to))
-		want := distinct(t, to)
-		for ops, stopped := 0, true; stopped; ops++ {
-			for seed := range uint64(4) {
-				mem, to := newLog()
-				mem.CrashAfter(ops)
-				err := convert(from, to)
-				if stopped = mem.Stopped(); seed == 0 {
-					mem.Kill()
-				} else {
-					mem.Crash(rand.New(rand.NewPCG(uint64(ops), seed)))
-				}
-				if err != nil { // otherwise the caller may have removed the old records
-					check(t, convert(from, to))
-					mem.Crash(rand.New(rand.NewPCG(seed, uint64(ops))))
-				}
-				if got := distinct(t, to); !reflect.DeepEqual(got, want) {
-					t.Fatalf("%s, stopped after %d operations with seed %d: the log has %d of %d records", out, ops, seed, len(got), len(want))
-				}
+}
+
+func stopAtEachStep(t *testing.T, out string) {
+	t.Parallel()
+	from := state.At(disk.OS, out)
+	newLog := func() (*memfs.FS, state.Folder) {
+		mem := memfs.New()
+		to := state.At(mem, "/out")
+		check(t, errors.Join(to.Create(), to.SyncNames()))
+		return mem, to
+	}
+	_, to := newLog()
+	check(t, convert(from, to))
+	want := distinct(t, to)
+	for ops, stopped := 0, true; stopped; ops++ {
+		for seed := range uint64(testsize.Pick(2, 8)) {
+			mem, to := newLog()
+			mem.CrashAfter(ops)
+			err := convert(from, to)
+			if stopped = mem.Stopped(); seed == 0 {
+				mem.Kill()
+			} else {
+				mem.Crash(rand.New(rand.NewPCG(uint64(ops), seed)))
+			}
+			if err != nil { // otherwise the caller may have removed the old records
+				check(t, convert(from, to))
+				mem.Crash(rand.New(rand.NewPCG(seed, uint64(ops))))
+			}
+			if got := distinct(t, to); !maps.Equal(got, want) {
+				t.Fatalf("stopped after %d operations with seed %d, the log has %d of %d records", ops, seed, len(got), len(want))
 			}
 		}
 	}
