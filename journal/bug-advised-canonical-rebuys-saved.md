@@ -1,4 +1,4 @@
-# Adding `--canonical` or `--ignore-etags` bought every saved chunk again (open in part)
+# Adding `--canonical` or `--ignore-etags` bought every saved chunk again
 
 **Showed.** A sync with a SHA-256 was stopped, and run again with one of these flags, as mete's messages advise. It bought all 704 saved chunks again, and read 1,504 under `--max-reads 1000`.
 
@@ -12,3 +12,5 @@
 When `--ignore-etags` is dropped, keeping the bytes would record them under an ETag that they were never read under. With a stale hash, a later run without it would then have a wrong copy. So both are still read again.
 
 **Test.** `TestAFlagThatRenamesTheSameBytesKeepsWhatWasSavedAndItsCount` fails without the fix. `TestACanonicalPathKeepsWhatWasSavedWithNoHash` is expected to fail.
+
+**Mended in full** by [the log of facts](facts.md). The judge takes a fact about the object that this peer's own URL names, at the same host, for one about the canonical object. The count of reads goes on too. A file whose `--ignore-etags` is dropped is tied to its old bytes by its hash, as a renamed file is. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# A copied disk gave one bad read two votes (open in part)
+# A copied disk gave one bad read two votes
 
 **Showed.** Five members had liars declared and no hash. One read a flipped bit and was stopped, and its unfinished folder was copied to a second. All five then said `done` with the wrong bit. dea0d410 has it too.
 
@@ -23,3 +23,5 @@ A third showed that the nameless folder may be a finished one (finished-copy-dou
 That gave a wrong copy in 4 fleets of 20, and in none of 21 with no copied disk. dea0d410 gave none in 11, which does not settle whether it has the bug. The reader could be noted under every rule; that was not tried.
 
 **Test.** `TestACopiedDiskGivesNoReadASecondVote` ended in a wrong copy or a failed fleet before. `TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote`, `TestAFinishedCopyFromTheCrashRuleGivesNoReadASecondVote`, `TestARestartGivesACopiedReadNoSecondVote` and `TestACopiedFinishedDiskBuysNoUnchangedFile` are expected to fail.
+
+**Mended in full** by [the log of facts](facts.md). Each read is a fact that names its reader, under every rule. The judge lets only that member cast it. Any other read is held as provisional, and a quorum settles it. The tests that were expected to fail now pass.

@@ -27,3 +27,5 @@ To miss it only with `--risk`, it must read nearly all, each by a new quorum. Th
 An operator who did run 0790001 knows what the record does not, and syncs once with a hash, a seal or `--risk 0`.
 
 **Test.** `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` shows the fix. `TestAForgeryThatWasImportedTwiceIsNotBelieved` is expected to fail. Both write such records themselves.
+
+**Mended in full** by [the log of facts](facts.md). An exact copy outranks the bill. Such a quorum becomes a fact marked `SeedUnproven`, so a job holds its bytes as provisional and votes on them again, once. `TestWhatAnEarlierReleasesQuorumsSettled` shows that. The tests that were expected to fail now pass.

@@ -1,4 +1,4 @@
-# Some chains of three runs buy own, saved reads again (open in part)
+# Some chains of three runs buy own, saved reads again
 
 **Showed.** [The seeded test of the bill](what-the-bill-can-promise.md) found such chains, and its model had been made to excuse them.
 
@@ -28,3 +28,5 @@ though an older one records it as an own read. In others, such as 1231, a hash i
 **Test.** `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` is expected to fail.
 So is `TestOwnReadsOutlastAWrongGuessFromASealedJob`, which plays seed 1231 (sealed-guess-costs-own-reads). Seed 514 has passed since
 [the direct rule takes no such guess](bug-unjudged-guess-keeps-old-bytes.md). Seeds 547 and 1138 have no marked test, since they failed only one and four runs of five.
+
+**Mended in full** by [the log of facts](facts.md). A read is a fact about bytes, so it no longer matters which jobs hold them in between. A read of another version is restated as an unpinned read of this one, which counts beside the seal's word. A hash is no longer tried on part of a file that only a seal had named. The tests that were expected to fail now pass.

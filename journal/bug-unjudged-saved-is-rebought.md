@@ -1,4 +1,4 @@
-# Taking a sum away in mid-sync costs what was read once on its strength (open in part)
+# Taking a sum away in mid-sync costs what was read once on its strength
 
 **Showed.** Under `--read-twice always`, with no damage, a peer saved 75 chunks and was stopped. Then its seal went stale, or `--checksums` was left out. It bought 15 to 24 of them again.
 
@@ -34,3 +34,5 @@ the pieces have another size or kind of root now; the disk has no room for both 
 A model tester also saw such a piece read again, with the hash still there, when a lone run was followed by a job with liars, which signs no piece that is in doubt.
 
 **Test.** `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` is expected to fail.
+
+**Mended in full** by [the log of facts](facts.md). Quarantine no longer needs the two jobs to cut or hash the file alike, and a job that signs holds such pieces as provisional under a hash. With liars declared and no hash at all, the single read is still made again, as assumption A5 allows. The tests that were expected to fail now pass.

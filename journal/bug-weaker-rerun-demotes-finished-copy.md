@@ -1,4 +1,4 @@
-# An idle run under a weaker declaration makes the next stricter one buy the copy again (open)
+# An idle run under a weaker declaration makes the next stricter one buy the copy again
 
 **Showed.** Five peers settled a file of 800 chunks by quorums, ran once under `--faults crash`, and then under `--faults byzantine` again. They bought about 900 saved chunks.
 
@@ -10,3 +10,5 @@
 A slip there would let a forgery pass for settled, where this bug costs only reads.
 
 **Test.** `TestAnIdleRunUnderTheCrashRuleKeepsACopyTrusted` is expected to fail.
+
+**Mended in full** by [the log of facts](facts.md). The facts of the quorums outlive the weaker job, and its own repairs have facts of their own. The tests that were expected to fail now pass.

@@ -416,7 +416,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 **Found in dea0d410, and in the fixes since**
 - [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
 - [absent-sum-confirms-stale-read](bug-absent-sum-confirms-stale-read.md): A sum that did not exist confirmed a stale read
-- [advised-canonical-rebuys-saved](bug-advised-canonical-rebuys-saved.md): Adding `--canonical` or `--ignore-etags` bought every saved chunk again (open in part)
+- [advised-canonical-rebuys-saved](bug-advised-canonical-rebuys-saved.md): Adding `--canonical` or `--ignore-etags` bought every saved chunk again
 - [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
 - [agent-ignores-served-modes](bug-agent-ignores-served-modes.md): With `--files-from-checksums`, an agent's version stayed open when the source closed it
 - [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
@@ -448,7 +448,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [closing-hours-stall-begun-sync](bug-closing-hours-stall-begun-sync.md): A sync that began just before `--hours` closed stalled until the next day
 - [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
 - [convict-strands-bystanders](bug-convict-strands-bystanders.md): With all the declared liars at work, one flipped bit stranded the peers that had read nothing wrong
-- [copied-disk-doubles-bad-read](bug-copied-disk-doubles-bad-read.md): A copied disk gave one bad read two votes (open in part)
+- [copied-disk-doubles-bad-read](bug-copied-disk-doubles-bad-read.md): A copied disk gave one bad read two votes
 - [crashing-follower-holds-fleet](bug-crashing-follower-holds-fleet.md): A follower that kept failing kept the members from exiting
 - [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
@@ -776,7 +776,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stuck-holders-keep-seats](bug-stuck-holders-keep-seats.md): Holders that could not reach the vault kept their seats
 - [sync-misses-waiting-member](bug-sync-misses-waiting-member.md): `mete sync` missed a member that waited for its hours
 - [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
-- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs buy own, saved reads again (open in part) (open, at least in part)
+- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs buy own, saved reads again
 - [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
 - [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member (open, at least in part)
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
@@ -817,7 +817,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
 - [waking-orphan-fails-rerun](bug-waking-orphan-fails-rerun.md): A rerun of `stage` failed with "in use" when the last run's peer woke up to stop
-- [weaker-rerun-demotes-finished-copy](bug-weaker-rerun-demotes-finished-copy.md): An idle run under a weaker declaration makes the next stricter one buy the copy again (open)
+- [weaker-rerun-demotes-finished-copy](bug-weaker-rerun-demotes-finished-copy.md): An idle run under a weaker declaration makes the next stricter one buy the copy again
 - [widened-program-stays-unrunnable](bug-widened-program-stays-unrunnable.md): A program that first came as 744 stayed so when the source made it 755
 - [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
 - [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy

@@ -22,3 +22,25 @@ the bill failed on 5 of 400 new seeds.
 - *Facts as records in the job's journal, folded into the log when the job gives way.* That saves one fsync in each sync, but the fold is again a step that can forget something.
 - *Writing the evidence by piece, with a second record for the files of a pack.* That is smaller, but one lost record would change the meaning of another.
 - *One log for all of an agent's versions.* Pruning would have to know which facts each kept version needs. With a log beside each version they go with it.
+
+## What building it showed
+
+The first run of the fleet tests with the judge in place failed only tests that were marked as known bugs, since those no longer showed. The seeded test then failed 3 of its first 260 new seeds.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 1231 | A finished copy of an older version failed the new hash, and the import then passed over the beginnings of pieces in every place. | Only places older than a failure with no doubt to blame are passed over. |
+| 3020 | Under the direct rule two files of one size were both guesses, and the newer was wrong. | Where the table is at hand, the candidate that fits it wins. |
+| 3063 | A job with hashes took over pieces whose facts had no hash, and the file was then renamed. | Such a job adds the weakest kind of fact under its own hash, so that the hash leads to the bytes. |
+
+**A wrong guess must be cheap, since it cannot be avoided.** A seal that was made without the vault has versions that compare with no others, so nothing says whether older bytes are
+still the file's. File times were considered and rejected, as a copy's are not the vault's. Under a seal, guesses are now ranked by age, and a piece that the seal refuses has only its guesses read
+again, the oldest first. A hash judges only a whole file, and its failure costs every peer its own reads. So no part of a file is guessed for a hash, unless both files had that hash.
+
+**The fleet that reused nothing of an unchanged small file** (a promise check's fleet 528736006) had a pack of two files, of which a sealed version changed one and kept its size. The import took the changed file as a guess,
+which made the pack whole. So it stopped counting the other file as present, and when the seal refused the pack and a peer sent it, nothing counted as reused. `TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack` shows it.
+
+**A limit that was kept.** A read under a seal is not confirmed against its version. If the job stops before the table has judged a whole piece, a later job with no seal still takes that piece for a read of the
+version that the seal names. That is wrong only if the vault served another version then, and has gone back since. The fourth promise owes such a piece once it has been reported as saved. A part of a piece is not taken.
+
+**Quarantine stayed,** though the plan was to delete it. Without it, a vault that withdraws its hash makes a peer buy saved pieces again. It is now one verdict of the judge.

@@ -168,7 +168,7 @@ func (k *keptJob) serve(ctx context.Context, r repo.Release) {
 	}
 }
 
-func (k *keptJob) Prepare(_ context.Context, j *job.Job, p *runner.Place) error {
+func (k *keptJob) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error {
 	t, s := k.main, k.main.versions
 	p.Out = ""
 	if gone(s.path(k.version)) {
@@ -180,7 +180,7 @@ func (k *keptJob) Prepare(_ context.Context, j *job.Job, p *runner.Place) error 
 		return err
 	} else if _, asked := t.kept.asked.Load(l.Job); !asked && !k.needed {
 		return errUnwanted
-	} else if !s.runsIn(k.version, j) {
+	} else if !s.runsIn(ctx, k.version, j, p.Policy) {
 		return errNoPlace
 	}
 	err := t.fillPlace(p, nil, k.version)

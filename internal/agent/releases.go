@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
+	"mete/internal/replica"
 	"mete/internal/repo"
 	"mete/internal/state"
 )
@@ -83,9 +85,9 @@ func (s *versions) checkName(r repo.Release) error {
 }
 
 // placeRelease returns the version in which a release's job runs. That is a kept folder of the release if the job can run there as it stands.
-func (s *versions) placeRelease(all []version, j *job.Job, r repo.Release) version {
+func (s *versions) placeRelease(ctx context.Context, all []version, j *job.Job, p depot.Policy, r repo.Release) version {
 	for _, v := range slices.Concat([]version{s.folderOf(r.Name)}, all) {
-		if had := s.labelOf(v).Release; had.Name == r.Name && had.Content == r.Content && s.runsIn(v, j) {
+		if had := s.labelOf(v).Release; had.Name == r.Name && had.Content == r.Content && s.runsIn(ctx, v, j, p) {
 			return v
 		}
 	}
@@ -93,8 +95,8 @@ func (s *versions) placeRelease(all []version, j *job.Job, r repo.Release) versi
 }
 
 // runsIn reports whether a job can run in a version without replacing its folder.
-func (s *versions) runsIn(v version, j *job.Job) bool {
-	return v == versionOf(v.serial, j) || depot.StoredAs(s.path(v), j) != j
+func (s *versions) runsIn(ctx context.Context, v version, j *job.Job, p depot.Policy) bool {
+	return v == versionOf(v.serial, j) || replica.Serves(ctx, s.path(v), j, p)
 }
 
 // setLabel records a version's release and its job.

@@ -1,13 +1,14 @@
 package depot
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/seal"
-	"mete/internal/source"
 	"mete/internal/state"
 )
 
@@ -46,7 +47,17 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 func (n Night) GoesOn(stored, j *job.Job) bool {
 	lateSeal := n.Roster == j.Roster && n.Seed == j.Seed && len(stored.SealPages) == 0 && len(j.SealPages) > 0
 	recut := stored.Layout.PieceSize() != j.Layout.PieceSize()
-	return n.Job == j.ID || !n.Over && MayBeSameRelease(stored, j.Files, string(j.Selection), recut) || lateSeal && SameData(stored.Files, j.Files)
+	same := func(files []dataset.File) bool { return MayBeSameRelease(stored, files, string(j.Selection), recut) }
+	return n.Job == j.ID || !n.Over && (same(j.Files) || j.OwnTop != "" && same(ownFiles(j))) || lateSeal && SameData(stored.Files, j.Files)
+}
+
+// ownFiles returns a job's files as they would be without --canonical.
+func ownFiles(j *job.Job) []dataset.File {
+	files := slices.Clone(j.Files)
+	for file := range files {
+		files[file].Object = cmp.Or(j.OwnObject(file), files[file].Object)
+	}
+	return files
 }
 
 // Note records the night, for NightOf.
@@ -70,19 +81,7 @@ func MayBeSameData(a, b []dataset.File, recut bool) bool {
 func mayBeSameFile(f, g dataset.File, recut bool) bool {
 	one, other := seal.NamedVersion(f), seal.NamedVersion(g)
 	untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal may have no times of writing
-	return f.Same(g) || untimed || Relabelled(f, g) || Relabelled(g, f) || f.Size == g.Size && (one != other || one && recut)
-}
-
-// Relabelled reports whether a file has kept its size and its hash, and differs only as --ignore-etags or --canonical
-// would make it. Any other new version may have new bytes under a stale hash, which only a read would show.
-func Relabelled(was, is dataset.File) bool {
-	if was.Size != is.Size || !is.Checksum.Trusted() || is.Checksum.Presumed() || was.Checksum != is.Checksum {
-		return false
-	} else if was.Object == is.Object {
-		return source.AnyVersion(is)
-	}
-	was.Object = is.Object
-	return was.Same(is) && (source.VersionIsUnique(is) || source.VersionIsMtime(is)) && source.HasETag(is)
+	return f.Same(g) || untimed || facts.Relabelled(f, g) || facts.Relabelled(g, f) || f.Size == g.Size && (one != other || one && recut)
 }
 
 // MayBeSameRelease is MayBeSameData for a job and the files of the selection that has this ID.

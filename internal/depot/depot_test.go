@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"mete/internal/disk"
+	"mete/internal/protocol/step"
 
 	"mete/internal/dataset"
 	"mete/internal/disk/memfs"
@@ -56,7 +57,7 @@ func TestAPieceThatFailedItsCheckIsNotCalledSaved(t *testing.T) {
 	}
 	d := New(s, &store.Recovered{Pieces: []store.Piece{piece}}, &protocol.Config{Job: j})
 
-	d.Settle(0)
+	d.Settle(step.Settle{})
 	d.Load(0, make([]byte, 4))
 	if saved, err := d.Sync(); err != nil || len(saved) > 0 {
 		t.Errorf("before the core has heard of the rot, Sync gives %v, %v", saved, err)

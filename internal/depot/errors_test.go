@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"crypto/sha256"
 	"errors"
 	"strings"
 	"syscall"
@@ -49,7 +50,7 @@ func TestAFileThatCannotBeOpenedHasNotLostItsRemnants(t *testing.T) {
 	if err := s.WriteRemnant(0, 0, []byte("go")); err != nil {
 		t.Fatal(err)
 	}
-	KeepRemnant(s, 0, 0, []byte("go"))
+	KeepRemnant(s, 0, 0, 2, sha256.Sum256([]byte("go")))
 	d := reopened(t, disk, s)
 	if _, err := d.salvage(0); !errors.Is(err, syscall.EMFILE) {
 		t.Errorf("the vault would be asked for them (%v)", err)

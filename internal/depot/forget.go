@@ -5,9 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"mete/internal/bitset"
+	"mete/internal/facts"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -24,38 +23,29 @@ func Disown(s *store.Store, r *store.Recovered, from, to int) {
 		s.Drop(p.Index)
 		return true
 	})
-	noteForgotten(s, r, from, to)
-}
-
-// DisownUnproven is Disown for all that rests on this disk's own reads alone: those that wait for a quorum, and the parts of pieces.
-func DisownUnproven(j *job.Job, s *store.Store, r *store.Recovered) {
-	unproven, kept := verify.Testify(j, forReplay(j).replay(r.Records)).Unproven, bitset.New(j.Layout.Pieces())
-	r.Pieces = slices.DeleteFunc(r.Pieces, func(p store.Piece) bool {
-		if kept.Put(p.Index, !unproven[p.Index]); unproven[p.Index] {
-			s.Drop(p.Index)
-		}
-		return unproven[p.Index]
-	})
-	from := 0
-	for _, to := range append(slices.Collect(kept.All()), j.Layout.Pieces()) {
-		if from < to {
-			noteForgotten(s, r, from, to)
-		}
-		from = to + 1
-	}
-}
-
-func noteForgotten(s *store.Store, r *store.Recovered, from, to int) {
 	r.Records = append(r.Records, forgetting(from, to))
 	s.Append(forgetting(from, to))
 }
 
 // Forget lets go, for good, of what earlier reads left of the pieces from from to to-1.
 func (d *Depot) Forget(from, to int) {
+	d.retractPieces(facts.Forgotten, from, to)
+	d.forgetInJob(from, to)
+}
+
+// forgetInJob is Forget, but leaves later jobs to judge those bytes by their facts.
+func (d *Depot) forgetInJob(from, to int) {
 	d.Append(forgetting(from, to))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.forget(from, to)
+}
+
+// EndUnproved ends a Reading that is Unproved. The next Reading of its piece asks the vault for all of it.
+func (d *Depot) EndUnproved(r *Reading) {
+	d.End(r)
+	d.forgetInJob(r.Piece, r.Piece+1)
+	d.Discard(r)
 }
 
 // forget drops what is in memory. When the journal is replayed it also drops parts that were saved after the Forget, since parts are not dated.

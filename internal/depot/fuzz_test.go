@@ -11,7 +11,7 @@ import (
 func FuzzOldRecord(f *testing.F) {
 	const files = `"Files":[{"Name":"a","Size":9000,"Object":"/a","Version":"1","Checksum":{"Algorithm":"crc32c","Sum":"00000000"},"Mode":420},{"Name":"b/c","Size":4}`
 	const terms = `],"Peers":5,"ChunkSize":1000,"PieceChunks":4,"Declaration":{"Byzantine":true,"Beta":0.3,"Liars":0.3,"Risk":1e-9},"RootsByFile":true,`
-	journal := bytes.Join([][]byte{numbered(mismatchRecord, 1), numbered(borrowedRecord, 2), {riskRecord}}, []byte("|"))
+	journal := bytes.Join([][]byte{numbered(membersRecord, 1), numbered(guessRecord, 2), {judgedRecord}}, []byte("|"))
 	f.Add([]byte(`[{`+files+terms+`"Rule":"quorum","Keys":[1],"Seed":"s","Packed":true,"Host":"a:1","Raw":{"1":{"Object":"ff"}}}]`), journal)
 	f.Add([]byte(`{`+files+`,{"Name":".mete.seal","Size":128,"Seal":true}`+terms+`"Rule":"seal","SealPages":[[1]]}`), journal)
 	f.Fuzz(func(t *testing.T, record, journal []byte) {
@@ -25,7 +25,7 @@ func FuzzOldRecord(f *testing.F) {
 		}
 		records := bytes.Split(journal, []byte("|"))
 		Left(j, records)
-		Mismatched(j, records)
+		Judged(records)
 		Packs(records)
 
 		head, _ := encodeHeader(j.Spec, old.Host)

@@ -10,7 +10,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -18,25 +17,8 @@ import (
 // A new seed, roster or release makes a new job of the same data. A finished copy serves such a job as it
 // stands: no file moves, and an analysis that is running there sees nothing. The store keeps the old job's name.
 
-// StoredAs returns the job under whose name j's copy is kept at out: a finished job with the same pieces, or else j itself.
-func StoredAs(out string, j *job.Job) *job.Job {
-	if !publishedAlike(out, j, dataset.File.Same) {
-		return j
-	}
-	past, err := ReadPast(out)
-	if err != nil || !past.Published || past.ID == j.ID || !canServe(past, j) || hasUnreadableFile(out, past.Job) {
-		return j
-	}
-	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Doubts() || j.GainedSums(past.Job) != nil {
-		return j // the import decides what may be believed of it
-	}
-	if _, err := os.Lstat(state.StagePath(out)); err == nil && len(past.Fickle) > 0 {
-		return j // a repaired piece has a new hash, so its read may have been corrupt; a new store imports no such piece
-	}
-	host := *past.Job
-	host.StoreID, host.Spoilt = past.ID, j.Spoilt
-	return &host
-}
+// PublishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same versions of the same files.
+func PublishedAlike(out string, j *job.Job) bool { return publishedAlike(out, j, dataset.File.Same) }
 
 // publishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same files.
 // It builds no list of files, and stops at the first that differs.
@@ -63,17 +45,9 @@ func recordsAlike(out string, j *job.Job, same func(a, b dataset.File) bool) boo
 	})
 }
 
-// canServe reports whether job j may serve this finished copy in place. Old records
-// lack TrustOrders, but their release acted as if it were set.
-func canServe(past Past, j *job.Job) bool {
-	host := *past.Job
-	host.TrustOrders = host.TrustOrders || j.TrustOrders && past.ID != host.ID
-	return j.MayStayIn(&host)
-}
-
-// hasUnreadableFile reports whether this user may not read some file of a copy. Serving in place would
+// HasUnreadableFile reports whether this user may not read some file of a copy. Serving in place would
 // fail on that file, whereas a job with a store of its own fetches it again.
-func hasUnreadableFile(out string, j *job.Job) bool {
+func HasUnreadableFile(out string, j *job.Job) bool {
 	return slices.ContainsFunc(j.Files, func(f dataset.File) bool {
 		if f.Seal || f.Size == 0 {
 			return false

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/store"
 )
 
@@ -76,4 +77,10 @@ func (r *Outline) eachPage(visit func(*decodedPage)) error {
 	all := &decodedPage{files: r.Files}
 	visit(all)
 	return all.err
+}
+
+// MayGoOn reports false only if the billing period of this finished job, whose copy is or was at out, does not go on in j.
+func (r *Outline) MayGoOn(out string, j *job.Job) bool {
+	noted, err := nightNote.Read(out)
+	return r.id == j.ID || !r.Packed || err == nil && (noted.Job == j.ID || !noted.Over) || len(r.SealPages) == 0 && len(j.SealPages) > 0
 }

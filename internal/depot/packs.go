@@ -90,7 +90,7 @@ func (d *Depot) KeptBytes() map[int]int {
 // are still intact need not be read from the vault again. The lock is held.
 func (d *Depot) spareMembers(p store.Piece) {
 	if members := d.packs[p.Root]; members != nil && p.Settled {
-		NoteBorrowed(d.Store, p.Index)
+		KeepMembers(d.Store, p.Index, members)
 		d.keepMembers(p.Index, members)
 	}
 }
@@ -105,7 +105,6 @@ func spareCutPacks(j *job.Job, s *store.Store, r *store.Recovered) {
 	packs := Packs(r.Records)
 	for _, p := range r.Cut {
 		if members := packs[p.Root]; members != nil {
-			NoteBorrowed(s, p.Index)
 			KeepMembers(s, p.Index, members)
 		}
 	}
@@ -135,9 +134,7 @@ func (d *Depot) FindIn(e Earlier) { d.earlier = e }
 func (d *Depot) findEarlier(piece int) (found []dataset.Extent, data []byte, err error) {
 	if at := d.job.Layout.Piece(piece); at.Pack && d.earlier != nil {
 		data = make([]byte, at.Size)
-		if found, err = d.earlier.Read(piece, data); len(found) > 0 {
-			NoteBorrowed(d.Store, piece)
-		}
+		found, err = d.earlier.Read(piece, data)
 	}
 	return found, data, err
 }

@@ -2,6 +2,7 @@ package depot
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -19,6 +20,7 @@ import (
 type partial struct {
 	run
 	kind    byte   // of its record, which says where the chunks came from
+	rank    uint32 // of a guess
 	members string // or else it is whole files of a pack, with these MemberRoots; see KeepMembers
 }
 
@@ -40,16 +42,10 @@ func Left(j *job.Job, records [][]byte) (Remnants, [][]byte) {
 
 // Intact yields the ranges of a piece's bytes that are partials, and still as they were.
 func (rs Remnants) Intact(j *job.Job, piece int, data []byte) iter.Seq2[int, int] {
-	return rs.IntactIn(j, piece, dataset.Extent{Size: len(data)}, data)
-}
-
-// IntactIn is Intact for the partials that lie within one extent, given its bytes. The ranges are of those.
-func (rs Remnants) IntactIn(j *job.Job, piece int, e dataset.Extent, data []byte) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
 		for _, r := range rs[piece] {
 			for kept, sum := range r.ranges(j) {
-				from, to := kept.At-e.At, kept.At+kept.Size-e.At
-				if from >= 0 && to <= e.Size && r.hash(j, kept, data[from:to]) == sum && !yield(from, to) {
+				if r.hash(j, kept, kept.Of(data)) == sum && !yield(kept.At, kept.At+kept.Size) {
 					return
 				}
 			}
@@ -93,63 +89,41 @@ func (rs Remnants) Touch(j *job.Job, piece int, e dataset.Extent) bool {
 	return false
 }
 
-// HasChunksIn is Touch for the partials that KeepRemnant has recorded.
-func (rs Remnants) HasChunksIn(piece int, e dataset.Extent) bool {
-	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.members == "" && int(r.From) < e.At+e.Size && int(r.To) > e.At })
-}
-
-// HasMembers reports whether KeepMembers has recorded just these for a pack.
-func (rs Remnants) HasMembers(piece int, kept MemberRoots) bool {
-	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.members == string(kept) })
-}
-
 func (rs Remnants) add(r partial) {
 	if piece := int(r.Piece); !slices.Contains(rs[piece], r) {
 		rs[piece] = append(rs[piece], r)
 	}
 }
 
-// KeepRemnant records that data, which is whole chunks, lies at this offset of a piece, so that reading
-// the piece will not pay for it. It must be known to be true, unless a seal will judge the piece.
-func KeepRemnant(s *store.Store, piece, offset int, data []byte) {
-	keepRun(s, partialRecord, piece, offset, data)
+// KeepRemnant records that whole chunks with this SHA-256 lie from one offset of a piece to another, so
+// that reading the piece will not pay for them. They must be known to be true, unless a seal will judge the piece.
+func KeepRemnant(s *store.Store, piece, from, to int, sum dataset.Hash) {
+	run{uint32(piece), uint32(from), uint32(to), sum}.keep(s, partialRecord)
 }
 
-// KeepOwnRemnant is KeepRemnant for chunks that this peer has itself read from the vault.
-func KeepOwnRemnant(s *store.Store, piece, offset int, data []byte) {
-	keepRun(s, ownRunRecord, piece, offset, data)
+// KeepGuess is KeepRemnant for chunks that may be those of another version. If the seal refuses the piece, the guesses of the lowest rank are read first.
+func KeepGuess(s *store.Store, piece, from, to int, sum dataset.Hash, rank int) {
+	run{uint32(piece), uint32(from), uint32(to), sum}.keep(s, guessRecord, binary.BigEndian.AppendUint32(nil, uint32(rank))...)
+}
+
+// Guesses returns where a piece has those, the least likely first. The ranges of one rank come together.
+func (d *Depot) Guesses(piece int) (ranks [][]dataset.Extent) {
+	d.mu.Lock()
+	guesses := slices.DeleteFunc(slices.Clone(d.partials[piece]), func(r partial) bool { return r.kind != guessRecord })
+	d.mu.Unlock()
+	slices.SortStableFunc(guesses, func(a, b partial) int { return cmp.Compare(a.rank, b.rank) })
+	for n, r := range guesses {
+		if n == 0 || r.rank != guesses[n-1].rank {
+			ranks = append(ranks, nil)
+		}
+		ranks[len(ranks)-1] = slices.AppendSeq(ranks[len(ranks)-1], d.job.Layout.ExtentsIn(piece, int(r.From), int(r.To)))
+	}
+	return ranks
 }
 
 // KeepUnproved is KeepRemnant for chunks that may be forged, in a file whose hash will judge them; see Reading.Unproved.
-func KeepUnproved(s *store.Store, piece, offset int, data []byte) {
-	keepRun(s, unprovedRecord, piece, offset, data)
-}
-
-// Own reports whether KeepOwnRemnant has recorded every partial of a piece.
-func (rs Remnants) Own(piece int) bool {
-	return !slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind != ownRunRecord })
-}
-
-// OnlyOwn returns the partials that KeepOwnRemnant has recorded.
-func (rs Remnants) OnlyOwn() Remnants {
-	own := Remnants{}
-	for _, partials := range rs {
-		for _, r := range partials {
-			if r.kind == ownRunRecord {
-				own.add(r)
-			}
-		}
-	}
-	return own
-}
-
-// CopyOwn records those of one piece again, for a piece of another job that has the same bytes.
-func (rs Remnants) CopyOwn(from int, s *store.Store, to int) {
-	for _, r := range rs[from] {
-		if r.Piece = uint32(to); r.kind == ownRunRecord {
-			r.keep(s, r.kind)
-		}
-	}
+func KeepUnproved(s *store.Store, piece, from, to int, sum dataset.Hash) {
+	run{uint32(piece), uint32(from), uint32(to), sum}.keep(s, unprovedRecord)
 }
 
 // Unproved reports whether KeepUnproved has recorded any.
@@ -157,26 +131,26 @@ func (rs Remnants) Unproved(piece int) bool {
 	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind == unprovedRecord })
 }
 
-// onlyOwn reports whether KeepOwnRemnant has recorded every partial that has the byte at this offset of a piece.
-func (rs Remnants) onlyOwn(piece, offset int) bool {
-	return !slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind != ownRunRecord && int(r.From) <= offset && offset < int(r.To) })
-}
-
-func keepRun(s *store.Store, kind byte, piece, offset int, data []byte) {
-	run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)}.keep(s, kind)
-}
-
-func (r run) keep(s *store.Store, kind byte) {
+func (r run) keep(s *store.Store, kind byte, more ...byte) {
 	record, _ := binary.Append([]byte{kind}, binary.BigEndian, r)
-	s.Append(record)
+	s.Append(append(record, more...))
+}
+
+// unprovedAt reports whether KeepUnproved has recorded a partial that has the byte at this offset of a piece.
+func (rs Remnants) unprovedAt(piece, offset int) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind == unprovedRecord && int(r.From) <= offset && offset < int(r.To) })
 }
 
 func (d *Depot) recoverPartial(kind byte, record []byte) {
 	var r run
-	_, err := binary.Decode(record, binary.BigEndian, &r)
+	var rank uint32
+	size, err := binary.Decode(record, binary.BigEndian, &r)
+	if err == nil && kind == guessRecord {
+		_, err = binary.Decode(record[size:], binary.BigEndian, &rank)
+	}
 	piece := int(r.Piece)
 	if err == nil && piece < d.job.Layout.Pieces() && r.From < r.To && int(r.To) <= d.job.Layout.Piece(piece).Size {
-		d.partials.add(partial{run: r, kind: kind})
+		d.partials.add(partial{run: r, kind: kind, rank: rank})
 	}
 }
 

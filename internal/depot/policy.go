@@ -1,10 +1,10 @@
 package depot
 
 import (
-	"strings"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/facts"
 	"mete/internal/store"
 )
 
@@ -14,6 +14,8 @@ type Output = store.Policy
 // A Policy is the operator's say in how a job is stored, and in what it believes of earlier jobs.
 type Policy struct {
 	Output
+	// Self is the member that this peer is, if any. Its reads go on record under that name.
+	Self facts.Reader
 	// Host is where the vault is reached. It goes on the job's record.
 	Host string
 	// Mirror is the operator's word that other hosts have the same objects.
@@ -40,9 +42,9 @@ type Policy struct {
 type ConfirmSum func(dataset.File) (dataset.Checksum, error)
 
 // AtEndpoint joins a bucket to its store, in a Policy's Host.
-const AtEndpoint = " at "
+const AtEndpoint = facts.AtEndpoint
 
-// HasHost reports whether a job's record names this policy's host. Earlier releases recorded a bucket without its store.
-func (p Policy) HasHost(recorded string) bool {
-	return p.Host == recorded || strings.HasPrefix(p.Host, recorded+AtEndpoint)
+// Terms returns as much of the policy as bears on a verdict.
+func (p Policy) Terms() facts.Terms {
+	return facts.Terms{Self: p.Self, Host: p.Host, Mirror: p.Mirror, ReadTwice: p.ReadTwice, ReadOnce: p.ReadOnce, SumsWaived: p.SumsWaived, HashWasWrong: p.HashWasWrong}
 }

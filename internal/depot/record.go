@@ -8,7 +8,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
 	"mete/internal/readback"
 	"mete/internal/state"
 	"mete/internal/store"
@@ -42,6 +41,8 @@ type Past struct {
 	store.Past
 	Job  *job.Job
 	Host string
+	// HasFacts is false for the job of an earlier release.
+	HasFacts bool
 }
 
 // Stored is ReadPast, in part.
@@ -67,17 +68,7 @@ func ReadPast(out string) (Past, error) {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
 	dataset.Share(j.Layout)
-	j.AtRisk = AtRisk(past.Records)
-	if mayHoldOldForgery(j, spec.Host) {
-		past.Records = append(past.Records, append([]byte{protocolRecord}, verify.Refutation()...))
-	}
-	return Past{past, j, spec.Host}, nil
-}
-
-// mayHoldOldForgery reports whether release 991d55c imported pieces into a job that small quorums had settled. Those may have been
-// quorums of 0790001, whose liars could choose their places. Only 991d55c named a host and packed no files.
-func mayHoldOldForgery(j *job.Job, host string) bool {
-	return host != "" && !j.Packed && j.AtRisk && !j.TrustOrders && !j.Hashed()
+	return Past{past, j, spec.Host, spec.hasFacts}, nil
 }
 
 // aliasFrom has the store keep its own writes from the watches on large files.

@@ -16,17 +16,19 @@ import (
 
 // A job's record is a state table. Its head is recordMagic and a recordHeader in JSON. Each of its pages
 // is the number of the job's files, as a uvarint, and then the next of them as a spool stream.
-const recordMagic = "mete job 3\n"
+// Releases dea0d410 and a45b5564 wrote factlessMagic, and kept no log of facts.
+const recordMagic, factlessMagic = "mete job 4\n", "mete job 3\n"
 
 // A recordHeader is all of a record but the files.
 type recordHeader struct {
 	job.Spec
 	Host     string       // where the vault was last reached; earlier releases did not say
 	FilesSum xxh3.Uint128 // of all their fields
+	hasFacts bool
 }
 
 func encodeHeader(spec job.Spec, host string) ([]byte, error) {
-	h := recordHeader{spec, host, dataset.QuickSum(spec.Files)}
+	h := recordHeader{spec, host, dataset.QuickSum(spec.Files), true}
 	h.Files = nil
 	text, err := json.Marshal(h)
 	return append([]byte(recordMagic), text...), err
@@ -122,6 +124,9 @@ func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
 // decodeHeader reports whether a record is in this release's format, and if so returns all of it but the files.
 func decodeHeader(head []byte) (h recordHeader, current bool, err error) {
 	text, current := bytes.CutPrefix(head, []byte(recordMagic))
+	if h.hasFacts = current; !current {
+		text, current = bytes.CutPrefix(head, []byte(factlessMagic))
+	}
 	if current {
 		err = json.Unmarshal(text, &h)
 	}

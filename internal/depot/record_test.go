@@ -78,7 +78,7 @@ func TestARecordIsWholeOrRefused(t *testing.T) {
 func TestOtherTimesMakeTheSameJobAndReachItsRecord(t *testing.T) {
 	t.Parallel()
 	was, is, out := manyFilesJob(t, 2), manyFilesJob(t, 3), filepath.Join(t.TempDir(), "out")
-	if was.ID != is.ID || was.String() != is.String() || dataset.Tag(was.Files) != dataset.Tag(is.Files) || !is.Interchangeable(was) {
+	if was.ID != is.ID || was.String() != is.String() || dataset.Tag(was.Files) != dataset.Tag(is.Files) || !is.HasPiecesOf(was) {
 		t.Error("a mirror's times would split the fleet")
 	}
 	record(t, out, was)

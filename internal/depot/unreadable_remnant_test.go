@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"crypto/sha256"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -16,7 +17,7 @@ func TestAnUnreadableRemnantIsGivenUpOnlyOnADiskThatAnswers(t *testing.T) {
 		if err := s.WriteRemnant(0, 0, []byte("go")); err != nil {
 			t.Fatal(err)
 		}
-		KeepRemnant(s, 0, 0, []byte("go"))
+		KeepRemnant(s, 0, 0, 2, sha256.Sum256([]byte("go")))
 		d := reopened(t, disk, s)
 		disk.SetHook(func(_, name string) error {
 			if wholeDisk || filepath.Base(name) == "data" {

@@ -19,13 +19,12 @@ const (
 	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
 	partEntry  = 'b' // an offset in 4 bytes, and the bytes that have arrived from there
 	chunkEntry = 'c' // the same for a spot check
-
-	readHashEntry = 'h' // the piece's ReadHashes
 )
 
 // LogPiece logs the root of a piece that has been read, and is about to be written.
 func (d *Depot) LogPiece(piece int, root dataset.Hash) {
 	d.Jot(piece, append([]byte{pieceEntry}, root[:]...))
+	d.flushFacts()
 }
 
 // LogChunk logs a spot check.
@@ -36,6 +35,10 @@ func (d *Depot) LogChunk(chunk int64, data []byte) {
 
 // LogPart logs what had arrived of a Reading that was called off.
 func (d *Depot) LogPart(r *Reading) {
+	d.mu.Lock()
+	d.witnessArrived(r)
+	d.mu.Unlock()
+	defer d.flushFacts()
 	for i := range r.extents {
 		e := &r.extents[i]
 		d.logBytes(partEntry, r.Piece, e.At, e.Of(r.Data)[:e.arrived.Load()])
@@ -56,6 +59,7 @@ func (d *Depot) logArrived(piece int) {
 	var writes []func()
 	d.mu.Lock()
 	if r := d.active[piece]; r != nil {
+		d.witnessArrived(r)
 		for i := range r.extents {
 			e := &r.extents[i]
 			if from, to := e.logged, int(e.arrived.Load()); to > from {
@@ -68,6 +72,7 @@ func (d *Depot) logArrived(piece int) {
 	for _, write := range writes {
 		write()
 	}
+	d.flushFacts()
 }
 
 func (d *Depot) logBytes(kind byte, piece, offset int, data []byte) {
@@ -88,8 +93,6 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 		if d.takeLogged(j) != nil {
 			d.unread[j.Piece] = append(d.unread[j.Piece], j)
 		}
-	case kind == readHashEntry:
-		ReadHashes{j.Piece: j.Note[1:]}.Keep(d.Store)
 	case end > at.Size:
 	case kind == chunkEntry:
 		for e := range d.job.Layout.ExtentsIn(j.Piece, offset, end) {

@@ -183,10 +183,16 @@ func (b *batch) add(f Fact) {
 
 // decodeFacts appends those of a record, without its type. A record that makes no sense has none.
 func decodeFacts(list []Fact, record []byte) []Fact {
-	c, had, why := coder{bytes: record, reading: true}, len(list), new(Evidence)
+	c, why := coder{bytes: record, reading: true}, new(Evidence)
 	var hasher job.Hasher
 	c.evidence(why)
 	c.hasher(&hasher)
+	return c.facts(list, why, hasher)
+}
+
+// facts appends those that fill the rest of a record.
+func (c *coder) facts(list []Fact, why *Evidence, hasher job.Hasher) []Fact {
+	had := len(list)
 	for last := noFact; len(c.bytes) > 0 && !c.damaged; last = list[len(list)-1] {
 		list = append(list, Fact{Why: why, Hasher: hasher})
 		c.fact(&list[len(list)-1], last)
@@ -195,6 +201,12 @@ func decodeFacts(list []Fact, record []byte) []Fact {
 		return list[:had]
 	}
 	return list
+}
+
+func retractionFrame(r Retraction) []byte {
+	c := coder{bytes: []byte{retractionRecord}}
+	c.retraction(&r)
+	return framer.Append(nil, c.bytes, nil)
 }
 
 func (c *coder) retraction(r *Retraction) {

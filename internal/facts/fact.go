@@ -5,13 +5,16 @@
 // or copied. Bytes that no fact names are never trusted. A Retraction takes facts back.
 //
 //	fact.go     the types
+//	judge.go    the only rules of trust between jobs; relate.go says which facts bear on a file
 //	log.go      the log beside each output, which outlives its jobs
 //	codec.go    the format of that log
+//	index.go    the facts of a million files, looked up by file
+//	compact.go  which facts a finished copy keeps
 package facts
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
@@ -97,7 +100,7 @@ type Evidence struct {
 type Origin struct {
 	// Host is where the vault was reached, or empty if that is unknown.
 	Host string
-	// Listed is when the job's listing was recorded, in Unix seconds. Only the records of releases that kept no times of writing have it.
+	// Listed is when the job's listing was recorded, in Unix seconds. It stands in for a file's time of writing, where that is unknown.
 	Listed int64
 }
 
@@ -113,16 +116,18 @@ type ID uint64
 // IDOf returns the start of a hash, such as a job's ID.
 func IDOf(h dataset.Hash) ID { return ID(binary.BigEndian.Uint64(h[:])) }
 
-// SealOf names a job's seal. It is zero if the job has none.
+// SealOf names a job's seal, and the place that each file has in its table. It is zero if the job has none.
 func SealOf(j *job.Job) ID {
 	if len(j.SealPages) == 0 {
 		return 0
 	}
-	h := sha256.New()
-	for _, page := range j.SealPages {
-		h.Write(page[:])
-	}
-	return IDOf(dataset.Hash(h.Sum(nil)))
+	h := dataset.NewLineHash()
+	fmt.Fprintf(h, "%x %v\n", j.SealPages, j.TableGaps)
+	return IDOf(h.Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
+		if f.Size > 0 {
+			h.Quoted(f.Name).Number(f.Size).End()
+		}
+	}).Sum())
 }
 
 // A Reason says what a retraction takes back. The numbers are stored, so they never change.
@@ -134,11 +139,12 @@ const (
 	Overwritten  Reason = iota + 1 // the file changed while it was being read, so no fact about it stands
 	Misread                        // reads of the range were contradicted
 	Forgotten                      // the Partial reads of the range may be what made something fail
-	Refuted                        // more peers lied in Job than were declared, so its quorums prove nothing
+	Refuted                        // more peers lied in Job than were declared, so no unfinished job's quorums prove anything; with no Job, nor do any others
 	Outvoted                       // Job found this peer's reads or its fleet's quorums false, and took back its verdicts
 	SumFailed                      // the file did not match the Checksum that the vault has for it
 	HashFailed                     // the file did not match a Checksum that the operator gave, which may have been a slip
 	Contradicted                   // the vault has other bytes in the file than Seal says
+	Displaced                      // a job has finished with other bytes in the range than some fact named; those that it bore out are written again
 )
 
 // A Retraction takes back facts whose At is no later than its own.

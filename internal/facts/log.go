@@ -56,8 +56,10 @@ func Scan(folder state.Folder, visit func([]Fact)) (s Summary, err error) {
 			}
 			s.Clock = max(s.Clock, int64(at))
 		})
-		if err != nil || intact >= max(sizes[0], sizes[1]) {
+		if err != nil || intact == sizes[0] && intact == sizes[1] {
 			break
+		} else if intact >= max(sizes[0], sizes[1]) { // the copy is shorter, but may have a retraction that a lost tail has taken from the first
+			visit = nil
 		}
 	}
 	s.Compacted = s.Compacted && sizes[0] == sizes[1]
@@ -67,6 +69,7 @@ func Scan(folder state.Folder, visit func([]Fact)) (s Summary, err error) {
 // A Log is open for adding to. The caller holds the output's lock. Its methods may be called concurrently.
 type Log struct {
 	folder state.Folder
+	names  [len(logNames)]state.Name
 
 	syncing sync.Mutex // taken before writing, and held during a sync
 	writing sync.Mutex // taken before mu
@@ -95,7 +98,7 @@ type batchKey struct {
 // Open reads the log of a state folder, which must exist.
 func Open(folder state.Folder) (*Log, error) {
 	summary, err := Scan(folder, nil)
-	return &Log{folder: folder, summary: summary, batches: map[batchKey]*batch{}}, err
+	return &Log{folder: folder, names: logNames, summary: summary, batches: map[batchKey]*batch{}}, err
 }
 
 // Folder returns the state folder that has the log.
@@ -106,6 +109,13 @@ func (l *Log) Now() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.summary.Clock
+}
+
+// Advance moves the clock up to that of another log, whose facts the retractions from now on are to cover too.
+func (l *Log) Advance(clock int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.summary.Clock = max(l.summary.Clock, clock)
 }
 
 // Retractions returns all that the log has. The caller must not change them.
@@ -146,11 +156,9 @@ func (l *Log) endBatch(key batchKey) {
 
 // Retract keeps a retraction as of the next Sync, and moves the clock past it. It does not wait for the disk.
 func (l *Log) Retract(r Retraction) {
-	c := coder{bytes: []byte{retractionRecord}}
-	c.retraction(&r)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.frames, l.urgent = framer.Append(l.frames, c.bytes, nil), true
+	l.frames, l.urgent = append(l.frames, retractionFrame(r)...), true
 	l.summary = Summary{Retractions: append(l.summary.Retractions, r), Clock: max(l.summary.Clock, r.At+1)}
 }
 
@@ -184,7 +192,7 @@ func (l *Log) Flush() error {
 }
 
 func (l *Log) write(n int, frames []byte) error {
-	f, name := &l.files[n], l.folder.Path(logNames[n])
+	f, name := &l.files[n], l.folder.Path(l.names[n])
 	if f.File == nil {
 		if err := disk.Unshare(l.folder.FS, name); err != nil {
 			return err

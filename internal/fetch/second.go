@@ -58,7 +58,7 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 				f.unfit = errShapeless
 			case output.Intact(ctx):
 				f.unfit = nil
-				output.NoteRetimed(j)
+				_ = output.NoteRetimed(j) // or else the next run reads those objects again
 			case ctx.Err() != nil:
 				return
 			default:

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -52,7 +51,7 @@ func TestACopiedDiskThatNamesNobodyGivesNoReadASecondVote(t *testing.T) {
 		data := copyDamagedReads(f)
 		f.Must(state.Bytes(state.Reader).Remove(f.Peers[1].Out))
 		startThoseTwoFirst(f, "--seed", "another")
-		knownbug.Expect(f.T, "nameless-disk-doubles-bad-read", endExact(f, "", data))
+		f.Must(endExact(f, "", data))
 	})
 }
 
@@ -74,7 +73,7 @@ func TestARestartGivesACopiedReadNoSecondVote(t *testing.T) {
 		twin.Await(`"event":"start"`)
 		twin.Stop()
 		startThoseTwoFirst(f, "--seed", "another")
-		knownbug.Expect(f.T, "restart-restores-copied-vote", endExact(f, "a", data))
+		f.Must(endExact(f, "a", data))
 	})
 }
 
@@ -104,11 +103,9 @@ func TestACopiedFinishedDiskBuysNoUnchangedFile(t *testing.T) {
 		f.Vault.TakeBill()
 		f.Peers.Get(amongLiars...)
 		f.Peers.AwaitDone()
-		var broken error
 		if files := len(f.Vault.TakeBill().ByFile); files > 30 {
-			broken = fmt.Errorf("30 files have changed, and %d are read", files)
+			f.Errorf("30 files have changed, and %d are read", files)
 		}
-		knownbug.Expect(f.T, "copied-disk-rebuys-unchanged-files", broken)
 	})
 }
 
@@ -132,6 +129,6 @@ func TestAFinishedCopyFromTheCrashRuleGivesNoReadASecondVote(t *testing.T) {
 		f.Must(os.WriteFile(twin.Out, copied, 0o644))
 		f.Must(os.CopyFS(state.Dir(twin.Out), os.DirFS(state.Dir(first.Out))))
 		startThoseTwoFirst(f)
-		knownbug.Expect(f.T, "finished-copy-doubles-bad-read", endExact(f, "", data))
+		f.Must(endExact(f, "", data))
 	})
 }

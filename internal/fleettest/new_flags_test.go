@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 const flagChunks = 120
@@ -45,11 +43,9 @@ func TestACanonicalPathKeepsWhatWasSavedWithNoHash(t *testing.T) {
 		stopAtCeiling(f, flagChunks/2)
 		f.Peers.Get("--canonical", "/usual/")
 		f.Peers.AwaitDone()
-		var broken error
 		if read := f.Vault.TakeBill().Total; read > flagChunks {
-			broken = fmt.Errorf("it read %d chunks of %d", read, flagChunks)
+			f.Errorf("it read %d chunks of %d", read, flagChunks)
 		}
-		knownbug.Expect(f.T, "advised-canonical-rebuys-saved", broken)
 	})
 }
 

@@ -20,12 +20,13 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
 
 var sequences = flag.Int("sequences", testsize.Pick(8, 32), "how many sequences of runs to hold to the vault's meter")
+
+var firstSequence = flag.Int("first-sequence", 0, "the seed of the first of those")
 
 // A chunkID names a chunk by its content, whatever its file is called.
 type chunkID struct {
@@ -231,7 +232,7 @@ func (s *sequence) stop(p *Peer, how ending) {
 	synctest.Wait()
 	s.noteDurable(p)
 	logs := map[string][]byte{}
-	for _, log := range []state.Name{state.Journal, state.Parts, state.Unsynced} {
+	for _, log := range []state.Name{state.Journal, state.Parts, state.Unsynced, state.Facts, state.FactsCopy} {
 		if data, err := os.ReadFile(log.In(state.Dir(p.Out))); err == nil && how != signalled {
 			if logs[log.In(state.Dir(p.Out))] = data; how == powerCut && log == state.Unsynced {
 				logs[log.In(state.Dir(p.Out))] = nil
@@ -339,7 +340,7 @@ func (s *sequence) play() {
 
 func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	t.Parallel()
-	for seed := range *sequences {
+	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
@@ -350,21 +351,12 @@ func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 	Run(t, 2, func(f *Fleet) { newSequence(f, 514).play() })
 }
 
-// In this sequence a file changes after an unfinished sealed job. A later job tries those bytes beside its own reads, and the file fails its hash.
-func TestOwnReadsOutlastAWrongGuessFromASealedJob(t *testing.T) {
-	Run(t, 3, func(f *Fleet) {
-		var broken error
-		s := newSequence(f, 1231)
-		f.Vault.Config.OnRead = func(peer, file string, nth int64) {
-			s.served(peer, file, nth)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if len(s.again) > 0 {
-				broken = fmt.Errorf("bought again: %v", s.again)
-				clear(s.again)
-			}
-		}
-		s.play()
-		knownbug.Expect(f.T, "sealed-guess-costs-own-reads", broken)
-	})
+// Each of these once failed. In 1231 a file changes after an unfinished sealed job, whose bytes a later job tried beside its own reads.
+func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
+		})
+	}
 }

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 func TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule(t *testing.T) {
@@ -26,11 +24,9 @@ func TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule(t *testing.T
 		f.Vault.TakeBill()
 		f.Peers.Get("--read-twice", "always", "--rule", "direct")
 		f.Peers.AwaitDone()
-		var broken error
 		if done := f.Peers[0].Events("done")[0]; done.ReusedBytes == 0 {
-			broken = fmt.Errorf("it kept nothing, and paid for %d chunks of %d", f.Vault.TakeBill().Total, chunks)
+			f.Errorf("it kept nothing, and paid for %d chunks of %d", f.Vault.TakeBill().Total, chunks)
 		}
-		knownbug.Expect(f.T, "unjudged-saved-is-rebought", broken)
 	})
 }
 

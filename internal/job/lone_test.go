@@ -29,11 +29,4 @@ func TestALoneMemberMayLieToItsFollowers(t *testing.T) {
 			t.Errorf("%s: the rule is %s, not %s", name, j.Rule, c.rule)
 		}
 	}
-	grown := must(Guarded(spec(4, 0.3, 7, 8, 9, 10, 0)))
-	if must(New(spec(1, 0.3, 7, 0))).Covers(grown) {
-		t.Error("a copy that a follower took on one member's word is trusted once the fleet has grown")
-	}
-	if !must(New(spec(1, 0.3, 7))).Covers(grown) {
-		t.Error("a copy that a peer made alone is not")
-	}
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"os"
 	"slices"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/replica"
 )
 
 // respec replaces the job by one that is changed.
@@ -17,7 +19,9 @@ func (l *loner) respec(change func(*job.Spec)) {
 	var err error
 	l.cfg.Job, err = job.New(spec)
 	l.must(err)
-	l.cfg.StoredAs = depot.StoredAs(l.cfg.Out, l.cfg.Job)
+	imported, err := replica.Import(context.Background(), l.cfg.Out, l.cfg.Job, l.cfg.Policy, nil)
+	l.must(err)
+	l.cfg.StoredAs = imported.StoredAs
 }
 
 // A member can read a base by sending deltas and seeing which fail.

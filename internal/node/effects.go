@@ -62,6 +62,7 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 			if !reused {
 				n.fetched.add(e.Index, len(e.Data))
 			}
+			e.Stamp = n.depot.Stamp()
 			writes = append(writes, e)
 		default:
 			n.start(effect)
@@ -92,7 +93,12 @@ func (n *Node) start(effect step.Effect) {
 		n.reads.CancelChunk(e.Chunk)
 	case step.Forget:
 		n.depot.Forget(e.From, e.To)
-	case step.Settle, step.Load, step.Hash:
+	case step.Retract:
+		n.depot.Retract(e)
+	case step.Settle:
+		e.Stamp = n.depot.Stamp()
+		n.pieces.Do(e)
+	case step.Load, step.Hash:
 		n.pieces.Do(e)
 	case step.Drop:
 		n.done, n.dropped = false, true

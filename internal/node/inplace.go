@@ -9,7 +9,7 @@ import (
 	"mete/internal/protocol/verify"
 )
 
-// inPlaceNotes are the farewells and evidence of a job that serves another job's finished copy in place; see depot.StoredAs.
+// inPlaceNotes are the farewells and evidence of a job that serves another job's finished copy in place; see replica.Serves.
 // In that job's journal they would pile up with every seed. But a peer that is run again after its fleet has left needs them to leave too.
 type inPlaceNotes struct {
 	Records [][]byte
@@ -29,7 +29,7 @@ func loadInPlaceNotes(cfg Config) *inPlaceNotes {
 
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
-	if n.inPlace == nil || verify.ConcernsCopy(r.Data) {
+	if n.inPlace == nil {
 		n.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.inPlace.adding.Lock()

@@ -16,38 +16,7 @@ import (
 	"mete/internal/protocol"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
-	"mete/internal/protocol/verify"
-
-	"mete/internal/wire"
 )
-
-// A guest's records are its own, but for one that speaks against the copy.
-func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
-	p := coretest.NewStage(coretest.Config(job.Quorum, 7, 1, 4)).NewPeer(0).Start()
-	for liar := 1; liar <= 2; liar++ {
-		p.Note(liar, p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: 3, Root: p.Root(3, coretest.Forged)}}))
-	}
-	c := p.Copy(3, coretest.True)
-	for range 2 {
-		p.Do(func() { p.State.Read(step.PieceRead{Piece: 3, Root: c.Root(), Data: c.Data()}) })
-	}
-	l := newLoner(t)
-	j := l.cfg.Job
-	st, recovered, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
-	l.must(err)
-	defer st.Close()
-	n := &Node{job: j, inPlace: &inPlaceNotes{}, depot: depot.New(st, recovered, &protocol.Config{Job: j})}
-	for _, record := range p.Config.Records {
-		n.remember(step.Record{Data: record})
-	}
-	_, err = st.Sync()
-	l.must(err)
-	past, err := depot.ReadPast(l.cfg.Out)
-	l.must(err)
-	if _, records := depot.Left(j, past.Records); len(records) != 1 || !verify.Testify(j, records).Refuted {
-		t.Errorf("the host's journal has %q", records)
-	}
-}
 
 // A peer that is killed saves nothing more. If its fleet has left by then, these are all that can send it away.
 func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {

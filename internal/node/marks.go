@@ -5,7 +5,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/mesh"
-	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -19,22 +18,22 @@ type mark = wire.Check
 var (
 	// readOnce: the path from the vault is distrusted, but the pieces had no second read. Any mark that is not known means this.
 	readOnce = mark{}
-	// guessed: the pieces were taken from a file of another name or version; see depot.NoteRenamed.
+	// guessed: the pieces were taken from a file of another name or version; see depot.Marks.
 	guessed = mark{'g', 'u', 'e', 's', 's', 'e', 'd'}
 )
 
 // setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
-func (n *Node) setMarks(st *store.Store, r *store.Recovered) {
-	once := depot.Exposed(r.Records)
-	for file := 0; file < len(n.job.Files) && n.cfg.ReadTwice && !once && len(r.Pieces) < n.job.Layout.Pieces(); file++ {
-		if once = n.job.Files[file].Size > 0 && !n.job.Unguarded(file); once {
-			depot.NoteExposed(st)
+func (n *Node) setMarks(complete bool) {
+	for file := 0; file < len(n.job.Files) && n.cfg.ReadTwice && !complete; file++ {
+		if n.job.Files[file].Size > 0 && !n.job.Unguarded(file) {
+			n.depot.Mark(depot.Marks{Exposed: true})
+			break
 		}
 	}
-	if once {
+	if n.depot.Marks().Exposed {
 		n.marks = append(n.marks, readOnce)
 	}
-	if len(depot.Renamed(n.job, r.Records)) > 0 {
+	if n.depot.Marks().Guessed {
 		n.marks = append(n.marks, guessed)
 	}
 }
@@ -57,9 +56,8 @@ func (n *Node) tellMarks(l *mesh.Link) {
 
 // hearMark takes another peer's mark, and passes it on.
 func (n *Node) hearMark(m mark) {
-	note := depot.NoteAnyRenamed
 	if m != guessed {
-		m, note = readOnce, depot.NoteExposed
+		m = readOnce
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -67,7 +65,7 @@ func (n *Node) hearMark(m mark) {
 		return
 	}
 	n.marks = append(n.marks, m)
-	note(n.depot.Store)
+	n.depot.Mark(depot.Marks{Exposed: m == readOnce, Guessed: m == guessed})
 	n.heedMarks()
 	for _, l := range n.links {
 		n.tellMarks(l)

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/facts"
 	"mete/internal/job"
+	"mete/internal/state"
 )
 
 func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
@@ -25,12 +27,13 @@ func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
 		if done, err := l.run(0, nil); done || err == nil {
 			t.Fatalf("done is %t, and the run ended with: %v", done, err)
 		}
-		past, err := depot.ReadPast(l.cfg.Out)
-		if l.must(err); len(depot.Mismatched(past.Job, past.Records)) != 1 {
-			t.Error("the record does not say so")
+		log, err := facts.Scan(state.At(disk.OS, l.cfg.Out), nil)
+		l.must(err)
+		has := func(why facts.Reason) bool {
+			return slices.ContainsFunc(log.Retractions, func(r facts.Retraction) bool { return r.Why == why })
 		}
-		if vaults := len(depot.VaultSums(past.Job, past.Records)) > 0; vaults == given {
-			t.Errorf("where the operator gave the hash is %t, the record calls it the vault's: %t", given, vaults)
+		if has(facts.HashFailed) != given || has(facts.SumFailed) == given {
+			t.Errorf("where the operator gave the hash is %t, the log has %+v", given, log.Retractions)
 		}
 	}
 }
@@ -60,7 +63,7 @@ func TestAMismatchIsOnTheDiskBeforeItIsTold(t *testing.T) {
 	var told atomic.Bool
 	l.cfg.Log = slog.New(slog.NewTextHandler(onWarning{"does not match", func() {
 		told.Store(true)
-		if past, err := depot.ReadPast(l.cfg.Out); err != nil || len(depot.Mismatched(past.Job, past.Records)) != 1 {
+		if log, err := facts.Scan(state.At(disk.OS, l.cfg.Out), nil); err != nil || len(log.Retractions) == 0 {
 			t.Errorf("a kill would now lose it (%v)", err)
 		}
 	}}, nil))

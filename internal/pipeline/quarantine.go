@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"io"
+	"maps"
 	"os"
 	"slices"
 
@@ -72,6 +73,9 @@ func (d *Disk) takeQuarantined(p depot.Private) {
 		d.cfg.Log.Info("an earlier run's checksum does not bear out what that run read once, so it is fetched again", "file", d.job.Files[p.File].Name)
 		return
 	}
+	roots := maps.Clone(p.Roots)
+	maps.Copy(roots, saved)
+	d.depot.NoteSummed(p.File, p.Sum, roots)
 	for _, piece := range proved {
 		if data := buf[:d.job.Layout.Piece(piece).Size]; d.ctx.Err() == nil && d.readQuarantined(p, from, piece, data) {
 			d.host.Step(step.Proved{Piece: piece, Root: p.Roots[piece], Data: data})

@@ -9,8 +9,8 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/facts"
 	"mete/internal/resolve"
-	"mete/internal/store"
 )
 
 // SumNotes is the only writer of the note of weak checksums while a job runs; see depot.NoteSums.
@@ -50,19 +50,19 @@ func (s *SumNotes) takeUntold() (files []dataset.File) {
 }
 
 // judged records whether a file has matched its sum, and reports whether to sync at once. If many fail together, all but the first wait for the next sync.
-func (s *SumNotes) judged(journal *store.Store, file int, match bool) (now bool) {
+func (s *SumNotes) judged(kept *depot.Depot, file int, match bool) (now bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	news := s.failing[file] == match
 	if news {
-		if s.failing[file], s.unnoted = !match, true; !match {
-			if !s.resolved.SumsGiven {
-				depot.NoteVaultSum(journal, file)
-			}
-			depot.NoteMismatch(journal, file)
-		}
+		s.failing[file], s.unnoted = !match, true
 	}
 	if !match {
+		why := facts.SumFailed
+		if s.resolved.SumsGiven && s.resolved.Job.Files[file].Checksum.Trusted() {
+			why = facts.HashFailed
+		}
+		kept.RetractFile(why, file)
 		s.untold = append(s.untold, s.resolved.Job.Files[file])
 	}
 	if now = (news || !match) && time.Since(s.hurried) > syncEvery; now {

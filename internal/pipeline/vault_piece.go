@@ -99,7 +99,6 @@ func (v *Vault) finish(r *pieceRead) {
 	}
 	if r.request.wanted.Err() != nil {
 		v.depot.LogPart(r.Reading)
-		v.depot.KeepServed(r.Reading, r.Data)
 		v.depot.Abandon(r.Reading) // more may have arrived since it was called off
 		return
 	}
@@ -113,10 +112,10 @@ func (v *Vault) finish(r *pieceRead) {
 		r.young.Reset(quickWrite)
 	}
 	v.onDisk.Add(1)
-	if read.Unproved = r.Unproved(); read.Unproved {
-		v.depot.EndUnproved(r.Reading, read.Data)
+	if v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {
+		read.Unproved = true
+		v.depot.EndUnproved(r.Reading)
 	} else {
-		v.depot.NoteOwnRead(r.Reading, read.Data)
 		v.depot.LogPiece(r.Piece, read.Root)
 	}
 	v.host.Step(read)
@@ -139,29 +138,44 @@ func (v *Vault) finish(r *pieceRead) {
 // check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.
 func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
 	read.Root, read.Part = v.job.HashArriving(r.Piece, r.Data)
-	if v.cfg.Table != nil && !v.cfg.Table.Allows(r.Piece, read.Root) {
+	suspects := v.depot.Guesses(r.Piece)
+	if v.cfg.Table != nil {
+		suspects = append(suspects, slices.Collect(v.job.Layout.Extents(r.Piece)))
+	}
+	for _, extents := range suspects {
+		if !v.sealRefuses(r.Piece, read.Root) {
+			break
+		}
 		v.depot.Discard(r.Reading)
-		if err := v.readExtents(r.request, slices.Collect(v.job.Layout.Extents(r.Piece)), r.Data, nil); err != nil {
+		if err := v.readExtents(r.request, extents, r.Data, nil); err != nil {
 			return err
 		}
-		if read.Root, read.Part = v.job.Hash(r.Piece, r.Data); !v.cfg.Table.Allows(r.Piece, read.Root) {
-			return errors.New(v.job.SealMisfit(r.Piece))
-		}
+		v.depot.ReadAgain(r.Reading, extents)
+		read.Root, read.Part = v.job.Hash(r.Piece, r.Data)
+	}
+	if v.cfg.Table != nil && v.sealRefuses(r.Piece, read.Root) {
+		return errors.New(v.job.SealMisfit(r.Piece))
 	}
 	if v.cfg.ReadTwice && (r.Resumed() || !v.inQuarantine(r.Piece, read.Root)) {
 		if read.Data, err = v.readUnguardedAgain(r); err != nil {
 			return err
 		}
 	}
-	if err = v.checkWholeFiles(r.request, read); &read.Data[0] != &r.Data[0] { // a later read may have corrected it
+	if err = v.checkWholeFiles(r, read); &read.Data[0] != &r.Data[0] { // a later read may have corrected it
 		read.Root, read.Part = v.job.Hash(r.Piece, read.Data)
 	}
 	return err
 }
 
+// sealRefuses reports whether the seal is known to have another root for a piece.
+func (v *Vault) sealRefuses(piece int, root dataset.Hash) bool {
+	return v.cfg.Table != nil && !v.cfg.Table.Allows(piece, root) || v.cfg.Earlier != nil && v.cfg.Earlier.Refuses(piece, root)
+}
+
 // checkWholeFiles holds each file that lies wholly in a piece to its sum, and reads it once
 // more if it fails. So a flipped bit in a small file reaches nobody, and is never signed.
-func (v *Vault) checkWholeFiles(r *request, read *step.PieceRead) error {
+func (v *Vault) checkWholeFiles(piece *pieceRead, read *step.PieceRead) error {
+	r := piece.request
 	var failed []dataset.Extent
 	for e := range v.job.Layout.Extents(read.Piece) {
 		if f := v.job.Files[e.File]; f.Checksum.Known() && int64(e.Size) == f.Size {
@@ -180,6 +194,7 @@ func (v *Vault) checkWholeFiles(r *request, read *step.PieceRead) error {
 	if err := v.readExtents(r, failed, read.Data, nil); err != nil {
 		return err
 	}
+	v.depot.ReadAgain(piece.Reading, failed)
 	for _, e := range failed {
 		match, err := v.matches(r.wanted, e.File, e.Of(read.Data))
 		if err != nil {

@@ -37,7 +37,6 @@ func (v *Vault) CancelPiece(piece int) {
 	} else if r != nil {
 		if v.callOff(r.request); r.buffer != nil {
 			v.depot.Abandon(r.Reading)
-			v.workers.Go(func() { v.depot.KeepServed(r.Reading, r.Data) }) // its request may go on for other pieces
 		}
 	}
 }

@@ -18,8 +18,8 @@ var outsideTheCore = []mutant{
 		"sim.TestRestartsDoNotPassTheCeiling", sim.ErrSavedLost.Error()},
 
 	{"record before data", "store/sync.go",
-		"if err := s.files.sync(s.journal.File()); err != nil {\n\t\treturn err\n\t}\n\tframes := s.encode(&b)\n\tif err := s.journal.Append(frames); err != nil {",
-		"frames := s.encode(&b)\n\tif err := errors.Join(s.journal.Append(frames), s.files.sync(s.journal.File())); err != nil {",
+		"\t\t\treturn s.files.sync(s.journal.File())\n",
+		"\t\t\treturn errors.Join(s.journal.Append(s.encode(&b)), s.files.sync(s.journal.File()))\n",
 		"sim.TestPowerLossAtAnyMoment", sim.ErrSavedLost.Error()},
 	{"parts of pieces forgotten", "depot/depot.go", "\td.saveParts()\n", "",
 		"sim.TestPowerLossAtAnyMoment", sim.ErrPaidTwice.Error()},

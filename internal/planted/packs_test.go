@@ -1,7 +1,7 @@
 package planted
 
 var inPacks = []mutant{
-	{"a kept file of a pack believed unread", "depot/partial.go", "r.hash(j, kept, data[from:to]) == sum", "len(sum) > 0",
+	{"a kept file of a pack believed unread", "depot/partial.go", "r.hash(j, kept, kept.Of(data)) == sum", "len(sum) > 0",
 		"fleettest.TestAFileThatHasRottedIsNotReusedInAChangedPack", "wrong copy"},
 	{"a pack judged by its first file alone", "depot/depot.go", " && !failed {", " && !failed && e.File == h.File {",
 		"sim.TestNightsWithPacks", "peer"},

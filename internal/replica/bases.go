@@ -10,14 +10,11 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
-	"mete/internal/job"
-	"mete/internal/source"
 	"mete/internal/state"
 	"mete/internal/store"
 )
 
-// This file finds a job's bases, the earlier jobs that it can import from. To overlook a base means paying the
-// vault again for its bytes, so a base is skipped only if its record is absent or damaged.
+// This file finds the jobs that are on record beside an output. A job is passed over only if its record is absent or damaged.
 
 // Find is Open for an output that may have no record, in which case it returns nil.
 func Find(out string) (*Replica, error) { return find(out, "") }
@@ -53,41 +50,6 @@ func (r *Replica) hasAll() bool {
 		}
 	}
 	return len(r.settled) > 0
-}
-
-// makeWay readies the last job at out to be resumed, or to be archived if it is another than j.
-// It returns that job, if there is one, and again as resumed if it is j, and finished.
-func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (last, resumed *Replica, err error) {
-	if err := reclaimReplaced(ctx, out); err != nil {
-		return nil, nil, err
-	}
-	if err := store.FinishPublish(nil, out, p.Output); err != nil {
-		return nil, nil, err
-	}
-	if last, err = Recover(ctx, out); last == nil || err != nil {
-		return nil, nil, err
-	}
-	if err := last.checkHost(j, p, nil); err != nil {
-		return nil, nil, err
-	}
-	if last.Published() {
-		err = lastNight.Remove(out)
-	} else {
-		err = last.Reclaim(ctx)
-	}
-	damaged := false
-	if err == nil && last.Job.ID == j.ID {
-		damaged, err = last.anyFailsFirstSum(ctx, j, p.ConfirmSum)
-	}
-	switch {
-	case err != nil || last.Job.ID != j.ID:
-		return last, nil, err
-	case damaged || last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
-		return last, nil, store.Archive(nil, out, p.Output)
-	case !last.Published():
-		return last, nil, nil
-	}
-	return last, last, last.dropFalseRepairs(ctx)
 }
 
 // dropFalseRepairs is for a published job that is resumed. What is on its stage counts as a repair, and is
@@ -126,39 +88,23 @@ func (r *Replica) strays() (names []string) {
 	return names
 }
 
-// before returns the jobs that have been archived beside an output, newest first. The older unfinished ones are closed.
+// before returns stand-ins for the jobs that have been archived beside an output, newest first.
 func before(out string) (bases []*Replica, err error) {
 	jobs, err := store.Archived(out)
-	if err != nil {
-		return nil, err
-	}
 	for i := 1; i < len(jobs); i++ { // a copy that spared a job counts as older than that job
 		if jobs[i-1].Stands && jobs[i].Spared {
 			jobs[i-1], jobs[i] = jobs[i], jobs[i-1]
 		}
 	}
-	open := 0
 	for _, earlier := range jobs {
-		publishedAt := ""
+		r := &Replica{out: earlier.Out, home: out, root: state.StagePath(earlier.Out)}
 		if earlier.Stands {
-			publishedAt = out
+			r.phase, r.root = published, out
 		}
-		r, err := find(earlier.Out, publishedAt)
-		switch {
-		case err != nil:
-			return nil, err
-		case r == nil:
-		case earlier.Stands:
-			bases = append(bases, r.withRepairs()...)
-		case open < openJobs:
-			bases, open = append(bases, r), open+1
-		default:
-			bases = append(bases, r.close())
-		}
+		bases = append(bases, r)
 	}
-	last, err := recall(out)
-	if last != nil {
-		bases = append(bases, last)
+	if exists(state.LastNight.In(state.Dir(out))) {
+		bases = append(bases, &Replica{out: out, root: out, phase: published, recalled: true})
 	}
 	return bases, err
 }
@@ -167,7 +113,7 @@ func before(out string) (bases []*Replica, err error) {
 func (r *Replica) withRepairs() []*Replica {
 	repairs := *r
 	repairs.phase, repairs.root = refetching, state.StagePath(r.out)
-	if _, err := disk.OS.Stat(repairs.root); !r.Published() || disk.Missing(err) {
+	if _, err := disk.OS.Stat(repairs.root); !r.Published() || r.recalled || disk.Missing(err) {
 		return []*Replica{r}
 	}
 	return []*Replica{&repairs, r}
@@ -190,7 +136,9 @@ func lastBy(open func(string) (*Replica, error), out string) *Replica {
 	}
 	bases, _ := before(out)
 	if at := slices.IndexFunc(bases, (*Replica).Published); at >= 0 && exists(out) {
-		return bases[at]
+		if r, _ := bases[at].open(); r != nil {
+			return r
+		}
 	}
 	last, _ = open(out)
 	return last
@@ -206,30 +154,6 @@ func All(out string) (jobs []*Replica) {
 		jobs = append(jobs, earlier...)
 	}
 	return jobs
-}
-
-// checkHost refuses to take a file for the one that another host had, if only an ETag that is
-// no hash says so. To read it afresh instead would make a peer pay for moving to a true mirror.
-// lacks, if not nil, reports whether j still needs a file.
-func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) bool) error {
-	if p.Mirror || r.host == "" || p.HasHost(r.host) || len(j.SealPages) > 0 {
-		return nil
-	}
-	for _, pair := range pairs(j, r) {
-		if lacks != nil && !lacks(pair.file) {
-			continue
-		}
-		begun := r.holdsAny(pair.old) || r.Job.ID == j.ID // which would resume its parts too
-		if f := j.Files[pair.file]; begun && !f.Checksum.Trusted() && !source.VersionIsUnique(f) {
-			evidence := "its time and size say"
-			if !source.VersionIsMtime(f) {
-				evidence = "an ETag that is no hash says"
-			}
-			return fmt.Errorf("%s was read from %s, and only %s that %s has the same file; "+
-				"give --canonical with the data's usual path if that is a mirror, or with a new name if it is not", f.Object, r.host, evidence, p.Host)
-		}
-	}
-	return nil
 }
 
 // present returns what is at a base's path, or nothing if the base has lost it.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -31,11 +32,10 @@ func TestTheCopyIsFoundThoughAnotherIsPublishedMeanwhile(t *testing.T) {
 }
 
 func TestAnErrorThatSaysNothingOfAnOlderFileIsNotTakenForItsLoss(t *testing.T) {
-	t.Parallel()
-	e := &earlier{job: newJob(t, nil), files: []earlierFile{{t.TempDir(), "gone"}, {t.TempDir(), strings.Repeat("x", 300)}}}
-	for file, fails := range []bool{false, true} {
-		if read, err := e.readAt(place{file: int32(file)}, make([]byte, 1)); read || (err != nil) != fails {
-			t.Errorf("file %d gave %t and %v", file, read, err)
+	e := &earlier{job: newJob(t, nil)}
+	for name, fails := range map[string]bool{"gone": false, strings.Repeat("x", 300): true} {
+		if read, err := e.readAt(filepath.Join(t.TempDir(), name), 0, make([]byte, 1)); read || (err != nil) != fails {
+			t.Errorf("%.9s gave %t and %v", name, read, err)
 		}
 	}
 }

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
 func TestAReadThatWasCalledOffOutlastsAStricterDeclaration(t *testing.T) {
@@ -22,10 +20,9 @@ func TestAReadThatWasCalledOffOutlastsAStricterDeclaration(t *testing.T) {
 					r := d.Begin(1)
 					r.Arrived(copy(r.Data, data[:3*j.ChunkSize]))
 					write(t, d, j, 0, j.Layout.Pieces())
-					d.KeepServed(r, r.Data)
+					d.Abandon(r)
 				}
-				_, err := d.Sync()
-				check(t, errors.Join(err, d.Publish()))
+				publish(t, d, j)
 			})
 		}
 		inherit(t, out, strict)
@@ -39,15 +36,29 @@ func TestAReadThatWasCalledOffOutlastsAStricterDeclaration(t *testing.T) {
 
 func TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion(t *testing.T) {
 	t.Parallel()
-	direct := newJob(t, func(s *job.Spec) { oneFile(s); byDirectRule(s) })
-	out := save(t, direct, 10, true)
-	st, _, err := depot.OpenStore(out, direct, depot.Policy{Host: "vault"})
-	check(t, err)
-	check(t, st.Close())
-	inherit(t, out, newJob(t, underSeal(20, "1")))
-	var broken error
-	if r := open(t, out); len(r.mixed)+len(r.testimony.Read) == 0 {
-		broken = errors.New("the sealed job does not record that this peer had read the file itself")
+	direct := func(s *job.Spec) { oneFile(s); byDirectRule(s); s.Files[0].Object = "/a" }
+	sealed, all := newJob(t, underSeal(20, "1")), content(newJob(t, direct).Files[0])
+	var table []byte
+	for piece := range 5 {
+		root := sealed.Root(piece, all[200*piece:][:200])
+		table = append(table, root[:]...)
 	}
-	knownbug.Expect(t, "third-change-rebuys-own-reads", broken)
+	for name, last := range map[string]func(*job.Spec){"with no seal": direct, "under that seal": func(s *job.Spec) { underSeal(20, "1")(s); byDirectRule(s) }} {
+		out, j := save(t, newJob(t, direct), 10, true), newJob(t, last)
+		succeed(t, out, sealed)
+		work(t, out, sealed, func(d *depot.Depot) {
+			for piece := range 5 {
+				settle(t, d, sealed, piece, all[200*piece:][:200])
+			}
+			write(t, d, sealed, 5, sealed.Layout.Pieces())
+			publish(t, d, sealed)
+		})
+		var p depot.Policy
+		if len(j.SealPages) > 0 {
+			p.SealEntries = table
+		}
+		if imported, err := takeUp(t.Context(), out, j, p, nil); err != nil || imported.Bytes != 1000 {
+			t.Errorf("the direct rule %s keeps %d bytes of the 1000 that this peer had read (%v)", name, imported.Bytes, err)
+		}
+	}
 }

@@ -13,8 +13,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/protocol"
-	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -52,22 +50,7 @@ type chain struct {
 // read fills a piece as the pipeline does, and returns the chunks that the vault served.
 func (c *chain) read(d *depot.Depot, j *job.Job, piece int) (served []int64) {
 	_, data := truth(j, piece)
-	r := &depot.Reading{Piece: piece}
-	check(c.T, d.Prepare(r))
-	d.BeginIn(r, make([]byte, len(data)))
-	defer d.End(r)
-	for from, to := d.Missing(r); from < to; from, to = d.Missing(r) {
-		for at := from; at < to; at += j.ChunkSize {
-			served = append(served, j.Layout.Piece(piece).FirstChunk+int64(at/j.ChunkSize))
-		}
-		copy(r.Data[from:to], data[from:])
-		r.Arrived(to)
-	}
-	p := store.Piece{Index: piece, Root: j.Root(piece, r.Data), Settled: !r.Unproved()}
-	if d.NoteOwnRead(r, r.Data); p.Settled && j.Rule.Signed() {
-		depot.KeepRecord(d.Store, verify.OwnRead(piece, p.Root))
-	}
-	check(c.T, d.WritePiece(p, r.Data))
+	served = readAs(c.T, d, j, piece, data)
 	if at := slices.IndexFunc(served, func(chunk int64) bool { return c.own[chunk] }); at >= 0 {
 		c.Fatalf("chunk %d is bought again", served[at])
 	}
@@ -81,11 +64,10 @@ func (c *chain) run() {
 		s.Peers, s.PieceChunks = 10+c.IntN(3), []int{10, 10, 5, 15}[c.IntN(4)]
 	})
 	c.Log(j)
-	_, err := Import(c.Context(), c.out, j, depot.Policy{Host: "vault"}, nil)
+	_, err := takeUp(c.Context(), c.out, j, depot.Policy{Host: "vault"}, nil)
 	check(c.T, err)
-	st, recovered, err := depot.OpenStore(c.out, j, depot.Policy{Host: "vault"})
-	check(c.T, err)
-	defer st.Close()
+	d, recovered := openDepot(c.T, c.out, j, depot.Policy{Host: "vault"})
+	defer d.Close()
 	if recovered.Reads < c.durable {
 		c.Fatalf("the count of reads has fallen from %d to %d", c.durable, recovered.Reads)
 	}
@@ -97,24 +79,23 @@ func (c *chain) run() {
 		held[p.Index] = true
 	}
 
-	d := depot.New(st, recovered, &protocol.Config{Job: j})
 	var whole []int64
 	for piece := range j.Layout.Pieces() {
 		at := j.Layout.Piece(piece)
-		p, data := truth(j, piece)
+		_, data := truth(j, piece)
 		switch choice := c.IntN(8); {
 		case held[piece] || at.Offset == 0: // no file becomes whole, so no hash shows a forgery
 		case choice < 2:
 			served := c.read(d, j, piece)
-			if d.Charge(int64(len(served)), 0); len(served) == at.Chunks {
+			if d.Charge(int64(len(served)), 0); len(served) > 0 {
 				whole = append(whole, served...)
 			}
 		case choice == 2 && j.Rule != job.Direct:
-			check(c.T, d.WritePiece(p, data))
+			settle(c.T, d, j, piece, data)
 		case choice == 3 && j.Rule != job.Direct && d.Unpaid(piece):
 			data[0] ^= 1
-			p.Root, c.forged = j.Root(piece, data), max(c.forged, rule.level)
-			check(c.T, d.WritePiece(p, data))
+			c.forged = max(c.forged, rule.level)
+			settle(c.T, d, j, piece, data)
 		}
 	}
 	if c.IntN(5) == 0 {
@@ -147,26 +128,27 @@ func TestOtherBytesInTheOwnReadsPlaceAreNoOwnRead(t *testing.T) {
 	j := newJob(t, byCrashRule)
 	out := save(t, j, 2, true)
 	work(t, out, j, func(d *depot.Depot) {
-		_, data := truth(j, 0)
-		reads := depot.ReadHashes{}
-		reads.Put(0, 0, depot.HashRead(data))
-		reads.Put(1, 0, depot.HashRead([]byte("what the vault gave")))
-		reads.Keep(d.Store)
+		readOwn(t, d, j, 0, 1)
+		r := d.Begin(1)
+		r.Arrived(copy(r.Data, bytes.Repeat([]byte("the vault"), 20)))
+		p, _ := truth(j, 1)
+		d.NoteOwnRead(r, r.Data, p.Root)
+		d.End(r)
 	})
 	if got := follow(t, out, nil); got != 100 {
 		t.Errorf("holds %d bytes, want 100", got)
 	}
 }
 
-func TestAnUnmarkedRemnantOfAnEarlierReleaseMakesNoOwnRead(t *testing.T) {
+func TestARemnantDoesNotBecomeAnOwnRead(t *testing.T) {
 	t.Parallel()
 	j, c := newJob(t, byCrashRule), &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
 	work(t, c.out, j, func(d *depot.Depot) {
 		check(t, d.WriteRemnant(0, 0, []byte("0123456789")))
-		depot.KeepRemnant(d.Store, 0, 0, []byte("0123456789"))
+		depot.KeepRemnant(d.Store, 0, 0, 10, sha256.Sum256([]byte("0123456789")))
 	})
 	work(t, c.out, j, func(d *depot.Depot) { c.read(d, j, 0); c.read(d, j, 1) })
-	if got := follow(t, c.out, nil); got != 100 {
+	if got := follow(t, c.out, nil); got != 100 || open(t, c.out).hasSettled(0) {
 		t.Errorf("holds %d bytes, want 100", got)
 	}
 }
@@ -202,15 +184,10 @@ func TestFilesAreFoundByTheirContent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			was, j := newJob(t, c.was), newJob(t, c.is)
 			out := save(t, was, c.pieces, true)
-			if policy := (depot.Policy{Host: "vault"}); was.Rule == job.Direct { // a record with no host is an older release's
-				st, _, err := depot.OpenStore(out, was, policy)
-				check(t, err)
-				check(t, st.Close())
-			}
 			if c.length > 0 {
 				check(t, os.Truncate(filepath.Join(out, "a"), c.length))
 			}
-			imported, err := Import(t.Context(), out, j, depot.Policy{}, nil)
+			imported, err := takeUp(t.Context(), out, j, depot.Policy{}, nil)
 			check(t, err)
 			got, all := 0, content(was.Files[0])
 			work(t, out, j, func(d *depot.Depot) {

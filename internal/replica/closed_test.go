@@ -9,7 +9,7 @@ import (
 	"mete/internal/state"
 )
 
-func TestOnlyTheNewestUnfinishedJobsStayOpen(t *testing.T) {
+func TestArchivedJobsKeepNoListsInMemory(t *testing.T) {
 	t.Parallel()
 	const archived = 5
 	out := filepath.Join(t.TempDir(), "out")
@@ -21,9 +21,11 @@ func TestOnlyTheNewestUnfinishedJobsStayOpen(t *testing.T) {
 	check(t, err)
 	lists := 0
 	for _, base := range bases {
-		lists += min(len(base.Job.Files), 1)
+		if base.Job != nil {
+			lists++
+		}
 	}
-	if len(bases) != archived || lists != 2 {
+	if len(bases) != archived || lists != 0 {
 		t.Errorf("%d jobs are kept, and %d have their lists in memory", len(bases), lists)
 	}
 }

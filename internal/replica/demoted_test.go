@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 
 	"mete/internal/depot"
-	"mete/internal/knownbug"
 )
 
 func TestAnIdleRunUnderTheCrashRuleKeepsACopyTrusted(t *testing.T) {
@@ -13,10 +11,8 @@ func TestAnIdleRunUnderTheCrashRuleKeepsACopyTrusted(t *testing.T) {
 	j, weaker := newJob(t, nil), newJob(t, byCrashRule)
 	out := save(t, j, j.Layout.Pieces(), true)
 	all := inherit(t, out, weaker)
-	work(t, out, weaker, func(d *depot.Depot) { check(t, d.Publish()) })
-	var broken error
+	work(t, out, weaker, func(d *depot.Depot) { publish(t, d, weaker) })
 	if kept := inherit(t, out, j); kept < all {
-		broken = fmt.Errorf("it keeps %d bytes of the %d that its own quorums had settled", kept, all)
+		t.Errorf("it keeps %d bytes of the %d that its own quorums had settled", kept, all)
 	}
-	knownbug.Expect(t, "weaker-rerun-demotes-finished-copy", broken)
 }

@@ -53,11 +53,11 @@ func TestACopyWithAFileThatMayNotBeOpenedTakesNoGuest(t *testing.T) {
 	}
 	out := save(t, newJob(t, nil), 21, true)
 	next := newJob(t, func(s *job.Spec) { s.Seed = "2" })
-	if depot.StoredAs(out, next) == next {
+	if !serves(t, out, next) {
 		t.Fatal("a sound copy takes no guest either")
 	}
 	check(t, os.Chmod(filepath.Join(out, "a"), 0))
-	if depot.StoredAs(out, next) != next {
+	if serves(t, out, next) {
 		t.Fatal("the new job is a guest")
 	}
 	if got := inherit(t, out, next); got != 1001 {
@@ -70,23 +70,22 @@ func TestAJobThatComesBackToAFileThatCannotBeOpenedKeepsWhatItHadJotted(t *testi
 		return
 	}
 	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
-	p, data := truth(j, 1)
+	_, data := truth(j, 1)
 	work(t, out, j, func(d *depot.Depot) {
 		d.Charge(1, 0)
-		d.LogPiece(1, p.Root)
-		check(t, d.WriteRemnant(1, 0, data))
+		jot(t, d, j, 1, data, true)
 	})
 	inherit(t, out, newJob(t, moreLiars))
 	bases, err := before(out)
 	check(t, err)
-	check(t, os.Chmod(bases[0].path(0), 0))
-	if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
+	check(t, os.Chmod(bases[0].root+"/a", 0))
+	if _, err := takeUp(t.Context(), out, j, depot.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
 		t.Errorf("it goes on without the piece (%v)", err)
 	}
-	check(t, os.Chmod(bases[0].path(0), 0o600))
+	check(t, os.Chmod(bases[0].root+"/a", 0o600))
 	inherit(t, out, j)
 	work(t, out, j, func(d *depot.Depot) {
-		if d.Chunk(j.Layout.Piece(1).FirstChunk) == nil {
+		if !has(d, j, j.Layout.Piece(1).FirstChunk) {
 			t.Error("the piece is gone")
 		}
 	})

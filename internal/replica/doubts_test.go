@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/md5"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,9 +11,9 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/facts"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
-	"mete/internal/store"
+	"mete/internal/protocol/step"
 )
 
 // The first job read once, as a hash or a seal was to check it. It is stopped, and the next has neither.
@@ -45,31 +44,20 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 					plain(s)
 				}
 			})), filepath.Join(t.TempDir(), "out")
-			st, _, err := depot.OpenStore(out, was, depot.Policy{})
-			check(t, err)
-			var table []byte
-			first, _ := was.Pages()
-			for piece := range first {
-				p, data := truth(was, piece)
-				if table = append(table, p.Root[:]...); piece == 0 && c.flipped {
-					data = slices.Clone(data)
-					data[0] ^= 1
-					p.Root = was.Root(piece, data)
+			work(t, out, was, func(d *depot.Depot) {
+				for piece := range c.saved {
+					p, data := truth(was, piece)
+					if piece == 0 && c.flipped {
+						data[0] ^= 1
+					}
+					if readAs(t, d, was, piece, data); c.pages > 0 && p.Root == was.Root(piece, data) {
+						d.Settle(step.Settle{Piece: piece, Root: p.Root, Why: step.Sealed})
+					}
 				}
-				if piece < c.saved {
-					check(t, st.WritePiece(p, data))
-					depot.KeepRecord(st, verify.OwnRead(piece, p.Root))
-				}
-			}
-			for n, page := range slices.Collect(slices.Chunk(table, size))[:c.pages] {
-				check(t, st.WritePiece(store.Piece{Index: first + n, Root: was.Root(first+n, page), Settled: true}, page))
-			}
-			_, err = st.Sync()
-			check(t, err)
-			check(t, st.Close())
+			})
 
 			is := newJob(t, all(plain, func(s *job.Spec) { s.Seed = "next" }))
-			e, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: !c.once}, nil)
+			e, err := takeUp(t.Context(), out, is, depot.Policy{ReadTwice: !c.once}, nil)
 			if check(t, err); e.Bytes != int64(c.want*size) {
 				t.Errorf("it took %d pieces, not %d", e.Bytes/size, c.want)
 			}
@@ -86,7 +74,7 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 		if mtime { // then the hash is all that shows a change
 			want = 0
 		}
-		e, err := Import(t.Context(), out, newJob(t, all(withHashes, dated)), depot.Policy{}, nil)
+		e, err := takeUp(t.Context(), out, newJob(t, all(withHashes, dated)), depot.Policy{}, nil)
 		if check(t, err); e.Bytes != int64(want) {
 			t.Errorf("where the ETag is an mtime is %t, it kept %d bytes, not %d", mtime, e.Bytes, want)
 		}
@@ -95,27 +83,25 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 
 // stopped leaves the first pieces of a job at out, all of them its own reads. The first has a wrong bit if flipped.
 func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed bool) {
-	st, _, err := depot.OpenStore(out, j, depot.Policy{})
-	check(t, err)
-	for piece := range pieces {
-		p, data := truth(j, piece)
-		if piece == 0 && flipped {
-			data[0] ^= 1
-			p.Root = j.Root(piece, data)
+	work(t, out, j, func(d *depot.Depot) {
+		for piece := range pieces {
+			_, data := truth(j, piece)
+			if piece == 0 && flipped {
+				data[0] ^= 1
+			}
+			readAs(t, d, j, piece, data)
 		}
-		check(t, st.WritePiece(p, data))
-		depot.KeepRecord(st, verify.OwnRead(piece, p.Root))
-	}
-	if failed {
-		depot.NoteMismatch(st, 0)
-	}
-	_, err = st.Sync()
-	check(t, errors.Join(err, st.Close()))
+		if failed && j.Files[0].Checksum.Trusted() {
+			d.RetractFile(facts.HashFailed, 0)
+		} else if failed {
+			d.RetractFile(facts.SumFailed, 0)
+		}
+	})
 }
 
 // succeed is inherit where the bases may have damage.
 func succeed(t *testing.T, out string, j *job.Job) {
-	_, err := Import(t.Context(), out, j, depot.Policy{}, nil)
+	_, err := takeUp(t.Context(), out, j, depot.Policy{}, nil)
 	check(t, err)
 }
 
@@ -249,15 +235,11 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				succeed(t, out, between)
 				stopped(t, out, between, 10, has(flipped), !has(unrecorded))
 				if has(vaultFails) {
-					st, _, err := depot.OpenStore(out, between, depot.Policy{})
-					check(t, err)
-					depot.NoteVaultSum(st, 0)
-					_, err = st.Sync()
-					check(t, errors.Join(err, st.Close()))
+					work(t, out, between, func(d *depot.Depot) { d.RetractFile(facts.SumFailed, 0) })
 				}
 			}
 			for range 2 { // a restart changes nothing
-				_, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: has(twice), SumsWaived: has(waived), HashWasWrong: has(slip)}, nil)
+				_, err := takeUp(t.Context(), out, is, depot.Policy{ReadTwice: has(twice), SumsWaived: has(waived), HashWasWrong: has(slip)}, nil)
 				check(t, err)
 				if r := open(t, out); len(r.settled) != c.settled || len(r.provisional) != c.provisional {
 					t.Fatalf("%d pieces are settled and %d provisional, not %d and %d", len(r.settled), len(r.provisional), c.settled, c.provisional)
@@ -275,7 +257,7 @@ func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
 		kind string
 		want int
 	}{{"crash+hash", 5}, {"crash", 0}} {
-		_, err := Import(t.Context(), out, newJob(t, all(kinds[c.kind], func(s *job.Spec) { s.Seed = fmt.Sprint(n) })), depot.Policy{}, nil)
+		_, err := takeUp(t.Context(), out, newJob(t, all(kinds[c.kind], func(s *job.Spec) { s.Seed = fmt.Sprint(n) })), depot.Policy{}, nil)
 		if check(t, err); len(open(t, out).settled) != c.want {
 			t.Errorf("%s has %d pieces, not %d", c.kind, len(open(t, out).settled), c.want)
 		}
@@ -316,7 +298,7 @@ func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
 		succeed(t, out, hashed)
 		stopped(t, out, hashed, 10, true, recorded)
 		for _, j := range []*job.Job{plain, plain, newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))} {
-			if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); err == nil || !strings.Contains(err.Error(), "--hash-was-wrong") {
+			if _, err := takeUp(t.Context(), out, j, depot.Policy{}, nil); err == nil || !strings.Contains(err.Error(), "--hash-was-wrong") {
 				t.Fatalf("it does not ask whether the hash was wrong: %v", err)
 			} else if _, ok := open(t, out).settled[0]; ok {
 				t.Fatal("the damaged piece is settled")
@@ -336,10 +318,10 @@ func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
 		stopped(t, out, plain, 5, false, false)
 		succeed(t, out, wrong)
 		stopped(t, out, wrong, 7, false, true)
-		if _, err := Import(t.Context(), out, plain, depot.Policy{}, nil); err == nil {
+		if _, err := takeUp(t.Context(), out, plain, depot.Policy{}, nil); err == nil {
 			t.Fatal("it does not ask whether the hash was wrong")
 		}
-		_, err := Import(t.Context(), out, newJob(t, kinds[kind]), p, nil)
+		_, err := takeUp(t.Context(), out, newJob(t, kinds[kind]), p, nil)
 		if check(t, err); len(open(t, out).settled) < 5 {
 			t.Errorf("%s has %d of the 5 pieces", kind, len(open(t, out).settled))
 		}
@@ -367,7 +349,7 @@ func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 		}
 		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated, weak)), 5, false, c.failed)
 		for range 2 { // a restart changes nothing
-			e, err := Import(t.Context(), out, newJob(t, all(kinds["crash"], dated)), depot.Policy{ReadTwice: true, HashWasWrong: c.wasWrong, SumsWaived: c.waived}, nil)
+			e, err := takeUp(t.Context(), out, newJob(t, all(kinds["crash"], dated)), depot.Policy{ReadTwice: true, HashWasWrong: c.wasWrong, SumsWaived: c.waived}, nil)
 			check(t, err)
 			private := 0
 			for _, p := range e.Private {
@@ -392,28 +374,26 @@ func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
 		}
 		larger := func(s *job.Spec) { s.PieceChunks = 20 }
 		second := newJob(t, larger)
-		_, err := Import(t.Context(), out, second, depot.Policy{}, nil)
+		_, err := takeUp(t.Context(), out, second, depot.Policy{}, nil)
 		check(t, err)
 		stopped(t, out, second, 1, false, false)
-		e, err := Import(t.Context(), out, newJob(t, all(larger, func(s *job.Spec) { s.Declaration.Liars = 0.3 })), depot.Policy{}, nil)
+		e, err := takeUp(t.Context(), out, newJob(t, all(larger, func(s *job.Spec) { s.Declaration.Liars = 0.3 })), depot.Policy{}, nil)
 		if check(t, err); e.Bytes != want {
 			t.Errorf("where the first job had read them itself is %t, the third took %d bytes, not %d", own, e.Bytes, want)
 		}
 	}
 }
 
-// Under a seal, a piece that is settled and no read of this peer's has been held to the table. This one has not.
-func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
+// A read that no table has judged stays a single read, however many jobs under the seal hold it.
+func TestASealJobInBetweenDoesNotCheckARead(t *testing.T) {
 	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
-	first := newJob(t, kinds["seal"])
-	work(t, out, first, func(d *depot.Depot) { depot.NoteBorrowed(d.Store, 0) })
-	stopped(t, out, first, 2, true, false)
+	stopped(t, out, newJob(t, kinds["seal"]), 2, true, false)
 	succeed(t, out, newJob(t, all(kinds["seal"], func(s *job.Spec) { s.Seed = "next" })))
-	if r := open(t, out); !r.wasRead(0) || r.firsthand(0) || !r.firsthand(1) {
-		t.Errorf("the piece is a read: %t, and all its own: %t; the next is: %t", r.wasRead(0), r.firsthand(0), r.firsthand(1))
+	if r := open(t, out); len(r.provisional) != 2 || len(r.settled) > 0 {
+		t.Errorf("%d pieces wait for the table, and %d are settled", len(r.provisional), len(r.settled))
 	}
-	e, err := Import(t.Context(), out, newJob(t, kinds["crash"]), depot.Policy{ReadTwice: true}, nil)
+	e, err := takeUp(t.Context(), out, newJob(t, kinds["crash"]), depot.Policy{ReadTwice: true}, nil)
 	if check(t, err); e.Bytes > 0 {
 		t.Errorf("a job with no seal took %d bytes that were read once", e.Bytes)
 	}
@@ -434,8 +414,8 @@ func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
 				t.Errorf("with --liars %v the seal job lacks the saved chunks", liars)
 			}
 		})
-		if !want && !open(t, out).borrowed[0] {
-			t.Error("chunks that nobody vouches for would pass for this peer's own read")
+		if slices.ContainsFunc(factsAt(t, out), func(f facts.Fact) bool { return f.Why.Kind != facts.Told }) {
+			t.Error("chunks that nobody vouches for have gained evidence")
 		}
 		succeed(t, out, newJob(t, func(s *job.Spec) { s.Declaration.Liars, s.Seed = liars, "next" }))
 		if kept := open(t, out).holds(0); kept != want {
@@ -452,10 +432,10 @@ func TestOneDamagedByteAndAFirstHashCostOnePiece(t *testing.T) {
 		mtime                bool // then the file may well have changed
 		settled, provisional int
 	}{
-		{was: "crash", is: "crash+hash", settled: 10}, // of which the node checks each
-		{was: "quorum", is: "checksum", provisional: 10},
+		{was: "crash", is: "crash+hash", settled: 9},
+		{was: "quorum", is: "checksum", provisional: 9},
 		{was: "crash", is: "crash+hash", mtime: true},
-		{was: "crash+stale", is: "crash+hash"},
+		{was: "crash+stale", is: "crash+hash", settled: 9}, // which the hash will check
 	} {
 		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") })
 		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }

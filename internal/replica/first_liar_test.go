@@ -15,7 +15,7 @@ func TestAFirstLiarKeepsOwnReadsThatWereMadeOnceInAPartialPiece(t *testing.T) {
 	two, c := newJob(t, func(s *job.Spec) { byHashes(s); s.Peers = 2 }), &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
 	work(t, c.out, two, func(d *depot.Depot) { c.read(d, two, 0) })
 	more := newJob(t, func(s *job.Spec) { byHashes(s); s.PieceChunks = 20 })
-	_, err := Import(t.Context(), c.out, more, depot.Policy{ReadTwice: true}, nil)
+	_, err := takeUp(t.Context(), c.out, more, depot.Policy{ReadTwice: true}, nil)
 	check(t, err)
 	work(t, c.out, more, func(d *depot.Depot) {
 		r := &depot.Reading{Piece: 0}
@@ -40,7 +40,8 @@ func TestOwnReadsBesideUnprovedChunksOutlastAMoveToTheDirectRule(t *testing.T) {
 		}
 		d.BeginIn(r, data)
 		r.Arrived(len(data))
-		d.EndUnproved(r, data)
+		d.NoteOwnRead(r, data, p.Root)
+		d.EndUnproved(r)
 		p.Settled = false
 		check(t, d.WritePiece(p, data))
 	})

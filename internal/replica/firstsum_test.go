@@ -25,7 +25,7 @@ func TestAFileThatWasSavedWithNoSumIsHeldToItsFirstOne(t *testing.T) {
 		for actual, kept := range map[dataset.Checksum]bool{sumOf(content(j.Files[0])): true, {}: true, sumOf(nil): false} {
 			out := save(t, was, was.Layout.Pieces(), true)
 			policy := depot.Policy{ConfirmSum: func(dataset.File) (dataset.Checksum, error) { return actual, nil }}
-			_, err := Import(t.Context(), out, depot.StoredAs(out, j), policy, nil)
+			_, err := takeUp(t.Context(), out, j, policy, nil)
 			check(t, err)
 			if r := open(t, out); r.holds(0) != kept || !r.hasSettled(1) {
 				t.Errorf("seed %q, sum %q: it holds the file: %t, and the other: %t", seed, actual.Sum(), r.holds(0), r.hasSettled(1))

@@ -9,7 +9,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -24,7 +23,7 @@ func TestSavedPiecesStaySettled(t *testing.T) {
 		"where no liar is allowed for": {func(s *job.Spec) { byHashes(s); byCrashRule(s) }, func(s *job.Spec) { byHashes(s); s.Declaration.Liars = 0 }},
 	} {
 		out := save(t, newJob(t, c.was), 5, true)
-		_, err := Import(t.Context(), out, newJob(t, c.is), depot.Policy{}, nil)
+		_, err := takeUp(t.Context(), out, newJob(t, c.is), depot.Policy{}, nil)
 		if check(t, err); !open(t, out).hasSettled(4) {
 			t.Errorf("%s, they do not", name)
 		}
@@ -79,11 +78,7 @@ func recutOwnRead(t *testing.T, rule func(*job.Spec)) {
 	j := newJob(t, rule)
 	first := save(t, j, 8, true)
 	work(t, first, j, func(d *depot.Depot) {
-		p, data := truth(j, 3)
-		reads := depot.ReadHashes{}
-		reads.Put(3, 0, depot.HashRead(data))
-		reads.Keep(d.Store)
-		depot.KeepRecord(d.Store, verify.OwnRead(3, p.Root))
+		readOwn(t, d, j, 3, 4)
 	})
 	second, third := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "out")
 	inherit(t, second, newJob(t, func(s *job.Spec) { rule(s); s.PieceChunks = 20 }), first)
@@ -98,13 +93,10 @@ func TestTheDirectRuleRecordsNoGuessThatItsSealRefutes(t *testing.T) {
 	was := newJob(t, func(s *job.Spec) { oneFile(s); byDirectRule(s); s.PieceChunks = 20 })
 	j := newJob(t, func(s *job.Spec) { underSeal(20, "1")(s); byDirectRule(s) })
 	out, policy := save(t, was, 4, true), depot.Policy{Host: "vault", SealEntries: make([]byte, 5*len(dataset.Hash{}))}
-	st, _, err := depot.OpenStore(out, was, policy)
-	check(t, err)
-	check(t, st.Close())
 	_, data := truth(was, 0)
 	root := j.Root(0, data)
 	copy(policy.SealEntries, root[:])
-	_, err = Import(t.Context(), out, j, policy, nil)
+	_, err := takeUp(t.Context(), out, j, policy, nil)
 	check(t, err)
 	past, err := store.ReadPast(nil, out)
 	if check(t, err); len(past.Pieces) != 1 {
@@ -118,17 +110,14 @@ func TestAGuessOfTheDirectRuleDoesNotOutliveItsSeal(t *testing.T) {
 	other := func(s *job.Spec) { direct(s); s.Files[0].Name, s.Files[0].Version, s.PieceChunks = "b", "2", 20 }
 	was := newJob(t, direct)
 	out, policy := save(t, was, 1, true), depot.Policy{Host: "vault"}
-	st, _, err := depot.OpenStore(out, was, policy)
-	check(t, err)
-	check(t, st.Close())
 	sealed := newJob(t, func(s *job.Spec) {
 		other(s)
 		s.SealPages, s.Files = []dataset.Hash{{1}}, append(s.Files, dataset.File{Name: "seal", Size: 160, Seal: true})
 	})
-	_, err = Import(t.Context(), out, sealed, depot.Policy{Host: "vault", SealEntries: make([]byte, 160)}, nil)
+	_, err := takeUp(t.Context(), out, sealed, depot.Policy{Host: "vault", SealEntries: make([]byte, 160)}, nil)
 	check(t, err)
 	j := newJob(t, other)
-	_, err = Import(t.Context(), out, j, policy, nil)
+	_, err = takeUp(t.Context(), out, j, policy, nil)
 	check(t, err)
 	work(t, out, j, func(d *depot.Depot) {
 		if len(d.Salvaged(0)) > 0 {
@@ -137,18 +126,18 @@ func TestAGuessOfTheDirectRuleDoesNotOutliveItsSeal(t *testing.T) {
 	})
 }
 
-func TestARemnantOfAHashedFileDoesNotPassForReadTwice(t *testing.T) {
+func TestTheBeginningOfAHashedFilesPieceDoesNotPassForReadTwice(t *testing.T) {
 	t.Parallel()
-	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, func(s *job.Spec) { byHashes(s); byCrashRule(s) })
+	out, j, next := filepath.Join(t.TempDir(), "out"), newJob(t, func(s *job.Spec) { byHashes(s); byCrashRule(s) }), newJob(t, byCrashRule)
 	_, data := truth(j, 0)
-	work(t, out, j, func(d *depot.Depot) {
-		depot.KeepOwnRemnant(d.Store, 0, 0, data[:10])
-		d.SavePart(0, data[:20])
+	work(t, out, j, func(d *depot.Depot) { begin(d, 0, data[:20]) })
+	_, err := takeUp(t.Context(), out, next, depot.Policy{ReadTwice: true}, nil)
+	check(t, err)
+	work(t, out, next, func(d *depot.Depot) {
+		if kept, once := d.KeptChunk(1); kept == nil || !once || len(d.Checked(0)) > 0 {
+			t.Errorf("the next job has %x, and would read it again: %t", kept, once)
+		}
 	})
-	loose, err := depot.LooseChunks(j, out)
-	if check(t, err); len(loose) != 2 || loose[0].Twice {
-		t.Errorf("it leaves %v", loose)
-	}
 }
 
 func TestAGuessEndangersNothingThatIsKnownToBeRight(t *testing.T) {
@@ -163,12 +152,22 @@ func TestAGuessEndangersNothingThatIsKnownToBeRight(t *testing.T) {
 	} {
 		known, guess := save(t, newJob(t, listed), 1, true), save(t, newJob(t, underSeal(20, "1")), 3, true)
 		out := filepath.Join(t.TempDir(), "out")
-		_, err := Import(t.Context(), out, newJob(t, c.is), depot.Policy{}, []*Replica{open(t, guess), open(t, known)})
+		_, err := takeUp(t.Context(), out, newJob(t, c.is), depot.Policy{}, []*Replica{open(t, guess), open(t, known)})
 		check(t, err)
 		r := open(t, out)
-		if _, provisional := r.provisional[c.piece]; provisional || r.hasSettled(c.piece) || !r.holds(0) {
+		if _, provisional := r.provisional[c.piece]; provisional && r.Job.Rule != job.Seal || r.hasSettled(c.piece) || !r.holds(0) {
 			t.Errorf("%s, it does", name)
 		}
+		work(t, out, r.Job, func(d *depot.Depot) { // if the seal refuses the piece, only the guess is read
+			if _, provisional := r.provisional[0]; provisional && r.Job.Rule == job.Seal && len(d.Guesses(0)) == 0 {
+				t.Errorf("%s, the piece is held with no note of its guess", name)
+			}
+			for _, e := range slices.Concat(d.Guesses(0)...) {
+				if e.At < 100 || len(d.Salvaged(0)) != 50 {
+					t.Errorf("%s, the bytes from %d would be read again", name, e.At)
+				}
+			}
+		})
 	}
 }
 
@@ -196,8 +195,10 @@ func TestTheDirectRuleFindsASealedFileUnderAnOlderFilesName(t *testing.T) {
 			s.Files = []dataset.File{{Name: "a", Size: 100, Version: versions[0]}, {Name: "b", Size: 100, Version: versions[1]}, {Name: "seal", Size: 64, Seal: true}}
 		})
 	}
-	base := &Replica{Job: sealed(1, "latest", "previous"), phase: published, readAll: true}
-	if found := pairs(sealed(2, "new", "latest"), base); !slices.Contains(found, pair{1, 0}) {
-		t.Errorf("the pairs are %v", found)
+	was, j := sealed(1, "latest", "previous"), sealed(2, "new", "latest")
+	latest, _ := truth(was, 0)
+	imported, err := takeUp(t.Context(), save(t, was, 3, true), j, depot.Policy{SealEntries: append(make([]byte, 32), latest.Root[:]...)}, nil)
+	if check(t, err); imported.Bytes != 100 {
+		t.Errorf("it takes %d bytes, not the 100 of the file that has moved", imported.Bytes)
 	}
 }

@@ -16,14 +16,11 @@ func moverFrom(t *testing.T, etag func(size int64) string) (move func(mirror boo
 			s.Files[n].Version = etag(f.Size)
 		}
 	})
-	shelved := save(t, j, j.Layout.Pieces(), true)
-	st, _, err := depot.OpenStore(shelved, j, depot.Policy{Host: "a"})
-	check(t, err)
-	check(t, st.Close())
+	shelved := saveUnder(t, j, depot.Policy{Host: "a"}, j.Layout.Pieces(), true)
 
 	out := filepath.Join(t.TempDir(), "out")
 	return func(mirror bool) error {
-		_, err := Import(t.Context(), out, j, depot.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
+		_, err := takeUp(t.Context(), out, j, depot.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
 		return err
 	}
 }

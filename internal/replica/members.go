@@ -6,6 +6,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/store"
 )
 
 // packs has the roots of the files in a replica's packs. The views of one replica share it.
@@ -46,7 +47,7 @@ func (r *Replica) members(piece int, root dataset.Hash) (members depot.MemberRoo
 	if known, ok := r.packs.derived.Load(place); ok {
 		return known.(depot.MemberRoots)
 	}
-	data, err := r.inPlace(piece, nil)
+	data, err := r.inPlace(piece)
 	if data != nil {
 		if roots := r.Job.ExtentRoots(piece, data); job.JoinRoots(roots) == root {
 			members = depot.EncodeMembers(r.Job, roots)
@@ -58,8 +59,21 @@ func (r *Replica) members(piece int, root dataset.Hash) (members depot.MemberRoo
 	return members
 }
 
-// holdsBytes reports whether these are the bytes on record for one extent of a piece.
-func (r *Replica) holdsBytes(piece int, e dataset.Extent, data []byte) bool {
-	root := r.rootOf(e.File, piece)
-	return root != (dataset.Hash{}) && r.Job.ExtentRoot(e, data) == root
+// inPlace returns whatever lies in a pack's place, or nil if that is lost. An error says nothing of it.
+func (r *Replica) inPlace(piece int) ([]byte, error) {
+	data := make([]byte, r.Job.Layout.Piece(piece).Size)
+	for e := range r.Job.Layout.Extents(piece) {
+		if _, ok, err := present(r.path(e.File)); !ok {
+			return nil, err
+		}
+		f, err := store.OpenSaved(r.out, r.path(e.File))
+		if err != nil {
+			return nil, err
+		}
+		n, _ := f.ReadAt(e.Of(data), e.Offset)
+		if f.Close(); n < e.Size {
+			return nil, f.Outage()
+		}
+	}
+	return data, nil
 }

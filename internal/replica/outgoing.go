@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -47,4 +49,14 @@ func (r *Replica) reclaimAlone(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	return true, r.Reclaim(ctx)
+}
+
+// outgoingOf is outgoing for the copy that stands at an output, on a disk that needs that.
+func outgoingOf(out string, own []*Replica, j *job.Job) *Replica {
+	if at := slices.IndexFunc(own, (*Replica).Published); at >= 0 && disk.OS.HidesWrites(state.Dir(out)) {
+		if r, _ := own[at].open(); r != nil {
+			return r.outgoing(j)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
@@ -21,16 +19,13 @@ func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
 			s.Packed, s.PackChunks = true, 10
 			rule(s)
 		})
-		imported, err := Import(t.Context(), out, j, policy, nil)
+		imported, err := takeUp(t.Context(), out, j, policy, nil)
 		check(t, err)
 		workUnder(t, out, j, policy, func(d *depot.Depot) { d.FindIn(imported.Earlier); do(j, d) })
 	}
 	finish := func(j *job.Job, d *depot.Depot) {
-		data := slices.Concat(content(j.Files[0]), content(j.Files[1]))
-		check(t, d.WritePiece(store.Piece{Root: j.Root(0, data), Settled: true}, data))
-		write(t, d, j, 1, j.Layout.Pieces())
-		_, err := d.Sync()
-		check(t, errors.Join(err, d.Publish()))
+		write(t, d, j, 0, j.Layout.Pieces())
+		publish(t, d, j)
 	}
 	night("1", byDirectRule, finish)
 	night("2", func(s *job.Spec) {
@@ -51,7 +46,7 @@ func TestOwnChunksOfAMixedPieceOutlastAJobUnderTheCrashRule(t *testing.T) {
 	work(t, c.out, first, func(d *depot.Depot) { c.read(d, first, 0); write(t, d, first, 1, first.Layout.Pieces()) })
 	for _, j := range []*job.Job{newJob(t, nil), newJob(t, byCrashRule)} {
 		inherit(t, c.out, j)
-		work(t, c.out, j, func(d *depot.Depot) { check(t, d.Publish()) })
+		work(t, c.out, j, func(d *depot.Depot) { publish(t, d, j) })
 	}
 	strict := newJob(t, moreLiars)
 	inherit(t, c.out, strict)

@@ -28,15 +28,16 @@ func TestAFileThatBecomesOnePieceIsHeldToItsPresumedSum(t *testing.T) {
 				if j.Layout.Packed(0) != packed {
 					t.Fatalf("packed: %t, want %t", !packed, packed)
 				}
-				imported, err := Import(t.Context(), out, j, depot.Policy{}, nil)
+				stands := depot.Policy{ConfirmSum: func(f dataset.File) (dataset.Checksum, error) { return f.Checksum.WithPresumed(false), nil }}
+				imported, err := takeUp(t.Context(), out, j, stands, nil)
 				if check(t, err); (imported.Bytes > 0) != matches {
 					t.Errorf("packed: %t; matches: %t; %d bytes are taken as settled", packed, matches, imported.Bytes)
 				}
-				work(t, out, j, func(d *depot.Depot) { // the sum may turn out to be none
-					if kept := len(d.Salvaged(0)); !matches && kept != 100 {
-						t.Errorf("packed: %t; a reader is spared %d chunks of 100", packed, kept)
-					}
-				})
+			}
+			j := newJob(t, func(s *job.Spec) { presumed(s); s.Peers, s.PieceChunks = 13, 1000 })
+			none := depot.Policy{ConfirmSum: func(dataset.File) (dataset.Checksum, error) { return dataset.Checksum{}, nil }}
+			if imported, err := takeUp(t.Context(), out, j, none, nil); err != nil || imported.Bytes != 1000 {
+				t.Errorf("packed: %t; where the sum turns out to be none, %d bytes are kept (%v)", packed, imported.Bytes, err)
 			}
 		}
 	}

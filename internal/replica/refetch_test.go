@@ -32,7 +32,7 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 				t.Parallel()
 				was, is := newJob(t, kinds[c.was]), newJob(t, func(s *job.Spec) {
 					if kinds[c.is](s); !c.same {
-						s.Seed = "next"
+						anotherTree(s)
 					}
 				})
 				out := save(t, was, was.Layout.Pieces(), true)
@@ -43,7 +43,7 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 				}
 				stopped(t, out, was, 5, c.flipped, false)
 				for range 2 { // a restart changes nothing
-					_, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: true, SumsWaived: c.same}, nil)
+					_, err := takeUp(t.Context(), out, is, depot.Policy{ReadTwice: true, SumsWaived: c.same}, nil)
 					check(t, err)
 					r, settled, provisional := open(t, out), 0, 0
 					for piece, end := is.Layout.FilePieces(0); piece < end; piece++ {
@@ -74,7 +74,7 @@ func TestACopyWithARepairThatDiffersTakesNoGuest(t *testing.T) {
 		out := save(t, was, was.Layout.Pieces(), true)
 		check(t, os.Remove(filepath.Join(out, was.Files[0].Name)))
 		stopped(t, out, was, 5, flipped, false)
-		if guest := depot.StoredAs(out, is) != is; guest == flipped {
+		if guest := serves(t, out, is); guest == flipped {
 			t.Errorf("where a repair is flipped is %t, the next job is a guest is %t", flipped, guest)
 		}
 	}

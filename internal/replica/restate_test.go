@@ -17,7 +17,7 @@ func TestAFileIsKnownByItsFormerVersion(t *testing.T) {
 	for former, want := range map[string]int64{"1": 1000, "another": 0} {
 		out := save(t, newJob(t, oneFile), 10, true)
 		j := newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version, s.Files[0].Dated = "2", true })
-		imported, err := Import(t.Context(), out, j, depot.Policy{FormerVersion: func(dataset.File) string { return former }}, nil)
+		imported, err := takeUp(t.Context(), out, j, depot.Policy{FormerVersion: func(dataset.File) string { return former }}, nil)
 		if check(t, err); imported.Bytes != want {
 			t.Errorf("%d bytes are reused where the former version is %q, not %d", imported.Bytes, former, want)
 		}
@@ -51,7 +51,7 @@ func TestARecordWithNoTimesOfWritingKeepsWhatIsOlderAndSummed(t *testing.T) {
 			uploaded(s)
 			s.Files[0].Written, s.Files[0].Timed = uint32(time.Now().Add(c.written).Unix()), true
 		})
-		imported, err := Import(t.Context(), out, j, depot.Policy{VaultAhead: c.ahead}, nil)
+		imported, err := takeUp(t.Context(), out, j, depot.Policy{VaultAhead: c.ahead}, nil)
 		if check(t, err); imported.Bytes != c.want {
 			t.Errorf("%s: %d bytes are reused, not %d", name, imported.Bytes, c.want)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/protocol/step"
 )
 
 func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
 	work(t, out, j, func(d *depot.Depot) {
 		write(t, d, j, 0, 1)
 		d.Charge(14, 100)
-		d.SavePart(1, data[:20])
+		begin(d, 1, data[:20])
 		d.KeepChunk(checked, data[:10])
 		d.KeepChunk(forgotten, data[:10])
 		d.Forget(3, 4)
@@ -54,10 +55,10 @@ func TestAJobThatComesBackAfterAWrongHashHasItsSpotChecksAndItsCount(t *testing.
 	})
 	inherit(t, out, wrong)
 	stopped(t, out, wrong, 10, false, true)
-	if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); err == nil {
+	if _, err := takeUp(t.Context(), out, j, depot.Policy{}, nil); err == nil {
 		t.Fatal("it does not ask whether the hash was wrong")
 	}
-	_, err := Import(t.Context(), out, j, depot.Policy{HashWasWrong: true}, nil)
+	_, err := takeUp(t.Context(), out, j, depot.Policy{HashWasWrong: true}, nil)
 	check(t, err)
 	if reads := open(t, out).reads; reads != 14 {
 		t.Errorf("it counts %d reads, not 14", reads)
@@ -102,22 +103,24 @@ func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
 		work(t, out, j, func(d *depot.Depot) {
 			d.Charge(1, 0)
 			for _, piece := range []int{read, forgotten, unwritten, last} {
-				if d.LogPiece(piece, j.Root(piece, data(piece))); piece != unwritten {
-					check(t, d.WriteRemnant(piece, 0, data(piece)))
-				}
+				jot(t, d, j, piece, data(piece), piece != unwritten)
 			}
+			d.Retract(step.Retract{What: step.Misread, Piece: forgotten})
 			d.Forget(forgotten, forgotten+1)
 			r := d.Begin(begun)
 			r.Arrived(copy(r.Data, data(begun)[:20]))
 			d.LogPart(r)
 			d.LogChunk(j.Layout.Piece(checked).FirstChunk, data(checked)[:10])
+			d.KeepChunk(j.Layout.Piece(checked).FirstChunk, data(checked)[:10])
 		})
 		inherit(t, out, newJob(t, moreLiars))
 		for range 2 { // and a restart
 			inherit(t, out, j)
 			work(t, out, j, func(d *depot.Depot) {
-				for piece, want := range map[int]bool{read: true, forgotten: false, unwritten: false, begun: true, checked: true, last: true} {
-					if got := d.Chunk(j.Layout.Piece(piece).FirstChunk); (got != nil) != want || !bytes.HasPrefix(data(piece), got) {
+				sealed := kind == "seal" // which may hold any bytes until it has judged them, and refuses this page
+				for piece, want := range map[int]bool{read: true, forgotten: sealed, unwritten: false, begun: true, checked: true, last: !sealed} {
+					chunk := j.Layout.Piece(piece).FirstChunk
+					if got := d.Chunk(chunk); has(d, j, chunk) != want || !bytes.HasPrefix(data(piece), got) {
 						t.Errorf("under the %s rule it has %x of piece %d", kind, got, piece)
 					}
 				}
@@ -138,7 +141,8 @@ func TestAJobThatComesBackKnowsWhatItHadReadAlike(t *testing.T) {
 		d.Abandon(r)
 	})
 	inherit(t, out, newJob(t, moreLiars))
-	inherit(t, out, j)
+	_, err := takeUp(t.Context(), out, j, depot.Policy{ReadTwice: true}, nil)
+	check(t, err)
 	work(t, out, j, func(d *depot.Depot) {
 		for chunk, want := range map[int64]bool{10: false, 11: true} {
 			if got, once := d.KeptChunk(chunk); got == nil || once != want {
@@ -158,7 +162,7 @@ func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
 	work(t, out, j, func(d *depot.Depot) {
 		write(t, d, j, 0, 1)
 		d.Charge(12, 100)
-		d.SavePart(1, data[:20])
+		begin(d, 1, data[:20])
 	})
 	next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
 	inherit(t, out, next)

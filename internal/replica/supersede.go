@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"path"
-	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
@@ -42,25 +41,26 @@ func (s fileSet) without(j *job.Job) fileSet {
 }
 
 // markSpared tells the store which of the jobs that are archived beside out are to outlast j's Publish.
-func markSpared(out string, j *job.Job, bases []*Replica) error {
-	unfinished := slices.DeleteFunc(slices.Clone(bases), (*Replica).Finished)
+func markSpared(out string, j *job.Job, places []*place) error {
+	var unfinished, finished []*Replica
+	for _, p := range places {
+		if p.Published() {
+			finished = append(finished, p.Replica)
+		} else if !p.Finished() {
+			unfinished = append(unfinished, p.Replica)
+		}
+	}
 	if len(unfinished) == 0 {
 		return nil
 	}
 	wanted := setOf(j)
-	brought := wanted
-	for _, base := range bases {
-		if base.Published() {
-			brought = brought.without(base.Job)
-		}
-	}
-	var opener opener
-	spared := map[string]bool{}
-	for base := range opener.each(unfinished) {
-		spared[base.out] = len(brought.without(base.Job)) == 0 && base.holdsBeyond(wanted)
-	}
+	brought, spared := wanted, map[string]bool{}
+	unopened := openAll(finished, func(base *Replica) { brought = brought.without(base.Job) })
+	unopened = errors.Join(unopened, openAll(unfinished, func(base *Replica) {
+		spared[base.out] = !base.Finished() && len(brought.without(base.Job)) == 0 && base.holdsBeyond(wanted)
+	}))
 	jobs, err := store.Archived(out)
-	if err = errors.Join(err, opener.err); err != nil {
+	if err = errors.Join(err, unopened); err != nil {
 		return err
 	}
 	for _, earlier := range jobs {

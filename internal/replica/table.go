@@ -5,39 +5,15 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
-	"mete/internal/disk"
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/store"
 )
 
-// takePages takes the pages of the seal's table that unfinished jobs have paid for, whatever their rosters and terms.
-func (h *importer) takePages(bases []*Replica) error {
-	for _, base := range bases {
-		if !base.Finished() && h.sharesTable(base) {
-			if err := h.takePagesOf(base); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// sharesTable reports whether the job and a base both have the same seal's table among their pieces.
-func (h *importer) sharesTable(base *Replica) bool {
-	return h.job.Rule == job.Seal && base.Job.Rule == job.Seal && slices.Equal(base.Job.SealPages, h.job.SealPages)
-}
-
-// takePagesOf takes each page that the job lacks, and that has the seal's hash in a base's table.
-func (h *importer) takePagesOf(base *Replica) error {
+// takePages takes each page that the job lacks, and that has the seal's hash in an earlier job's table.
+func (h *importer) takePages(table []byte) error {
 	first, end := h.job.Pages()
-	if !slices.Contains(h.held[first:end], false) {
-		return nil
-	}
-	table, err := store.ReadTable(base.out)
-	if err != nil && !disk.Missing(err) {
-		return err
-	}
-	for piece := first; piece < end; piece++ {
+	for piece := first; piece < end && h.job.Rule == job.Seal; piece++ {
 		page, root := pageIn(table, h.job.Layout.Piece(piece)), h.job.SealPages[piece-first]
 		if page == nil || h.held[piece] || h.job.Root(piece, page) != root {
 			continue
@@ -50,6 +26,25 @@ func (h *importer) takePagesOf(base *Replica) error {
 	return nil
 }
 
+// takeBegunPages takes the chunks of pages that an unfinished job under the same seal has paid for. The seal will judge them.
+func (h *importer) takeBegunPages(r *Replica) error {
+	first, end := h.job.Pages()
+	if first == end || r.Job.Rule != job.Seal || r.Job.ChunkSize != h.job.ChunkSize {
+		return nil
+	}
+	loose, err := depot.LooseBytes(r.Job, r.out)
+	for _, run := range loose[len(r.Job.Files)-1] {
+		chunk := h.job.Layout.Piece(first).FirstChunk + run.Offset/int64(h.job.ChunkSize)
+		for data := range slices.Chunk(run.Data, h.job.ChunkSize) {
+			if piece, _ := h.job.Layout.Locate(chunk); !h.held[piece] && len(data) == h.job.Layout.Chunk(chunk).Size {
+				depot.KeepFirstRead(h.store, chunk, data)
+			}
+			chunk++
+		}
+	}
+	return err
+}
+
 // pageIn returns nil if the table ends too soon.
 func pageIn(table []byte, at dataset.Piece) []byte {
 	if end := at.Offset + int64(at.Size); end <= int64(len(table)) {
@@ -60,17 +55,15 @@ func pageIn(table []byte, at dataset.Piece) []byte {
 
 // rebuildTable restores pages of the seal's table that are damaged or missing, if a copy has been finished under this
 // seal or all the data is here. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
-func (h *importer) rebuildTable(bases []*Replica) error {
+// kept is a finished job's table, for the roots of the files that are not selected.
+func (h *importer) rebuildTable(kept []byte, finishedAlike bool) error {
 	j := h.job
-	if !h.rebuildsTable {
+	if j.Rule != job.Seal || !finishedAlike && !h.hasAllData() {
 		return nil
 	}
 	first, end := j.Pages()
 	table := make([]byte, j.Files[len(j.Files)-1].Size)
-	if at := slices.IndexFunc(bases, h.finishedAlike); at >= 0 && len(j.TableGaps)+len(bases[at].Job.TableGaps) > 0 {
-		kept, _ := store.ReadTable(bases[at].out) // for the roots of files that the copy lacks; without it they are fetched
-		copy(table, kept)
-	}
+	copy(table, kept)
 	for piece, root := range h.store.Roots(0, first) {
 		pack := j.Layout.Piece(piece).Pack
 		for nth, at := range j.TableOffsets(piece) {
@@ -98,10 +91,6 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 	return nil
 }
 
-func (h *importer) canRebuildTable(bases []*Replica) bool {
-	return h.job.Rule == job.Seal && (h.finished || slices.ContainsFunc(bases, h.finishedAlike) || h.hasAllData())
-}
-
 // hasAllData holds at a peer that had finished before the seal came. Too few members may be left to read its table.
 func (h *importer) hasAllData() bool {
 	for file := range len(h.job.Files) - 1 { // the last is the table
@@ -110,8 +99,4 @@ func (h *importer) hasAllData() bool {
 		}
 	}
 	return true
-}
-
-func (h *importer) finishedAlike(r *Replica) bool {
-	return r.Finished() && slices.Equal(r.Job.SealPages, h.job.SealPages)
 }

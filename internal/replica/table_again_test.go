@@ -18,7 +18,7 @@ func TestAPageOfASealOutlastsANewRoster(t *testing.T) {
 	after := func(paid func(*depot.Depot)) (out string) {
 		out = filepath.Join(t.TempDir(), "out")
 		work(t, out, j, paid)
-		_, err := Import(t.Context(), out, next, depot.Policy{}, nil)
+		_, err := takeUp(t.Context(), out, next, depot.Policy{}, nil)
 		check(t, err)
 		return out
 	}

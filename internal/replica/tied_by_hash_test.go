@@ -21,14 +21,11 @@ func TestAnOwnReadOutlastsTheHashThatTiedItsFile(t *testing.T) {
 						s.Files[0].Checksum = summed.Files[0].Checksum
 					}
 				})
-				_, err := Import(t.Context(), out, j, policy, nil)
+				_, err := takeUp(t.Context(), out, j, policy, nil)
 				check(t, err)
 				for _, piece := range reads {
 					work(t, out, j, func(d *depot.Depot) { (&chain{T: t}).read(d, j, piece) })
 				}
-				st, _, err := depot.OpenStore(out, j, policy) // a record with no host is an older release's
-				check(t, err)
-				check(t, st.Close())
 			}
 			run("a", true, 0)
 			run("A", true, 9)

@@ -21,15 +21,14 @@ import (
 func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 	t.Helper()
 	j := newJob(t, func(s *job.Spec) { s.Files = entries })
-	imported, err := Import(t.Context(), out, j, depot.Policy{}, nil)
+	imported, err := takeUp(t.Context(), out, j, depot.Policy{}, nil)
 	check(t, err)
-	st, _, err := depot.OpenStore(out, j, depot.Policy{})
-	check(t, err)
+	st, _ := openDepot(t, out, j, depot.Policy{})
 	defer st.Close()
 	for piece := range j.Layout.Pieces() {
 		p, data := truth(j, piece)
 		if stored := make([]byte, len(data)); !st.Holds(p) || st.ReadPiece(piece, stored) != nil || !bytes.Equal(stored, data) {
-			check(t, st.WritePiece(p, data))
+			settle(t, st, j, piece, data)
 			fetched++
 		}
 	}
@@ -37,7 +36,7 @@ func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 		t.Error("others can reach the stage")
 	}
 	_, err = st.Sync()
-	check(t, errors.Join(err, imported.Reclaim(t.Context()), st.Publish()))
+	check(t, errors.Join(err, imported.Reclaim(t.Context()), st.Publish(), st.CompactFacts()))
 	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) > 0 {
 		t.Fatalf("the copy has the flaws %v: %v", flaws, err)
 	}

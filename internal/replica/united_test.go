@@ -23,7 +23,10 @@ func TestPiecesFromAnotherMirrorAreKeptOnlyUnderAHash(t *testing.T) {
 	for _, pieces := range []int{5, 10} {
 		for want, next := range map[int64]func(*job.Spec){0: plain, int64(100 * pieces): hashed} {
 			out := save(t, newJob(t, func(s *job.Spec) { hashed(s); s.AnyVersion, s.Mirrored = true, true }), pieces, true)
-			imported, err := Import(t.Context(), out, newJob(t, next), depot.Policy{}, nil)
+			if pieces == 10 && serves(t, out, newJob(t, plain)) {
+				t.Error("a job with no hash serves the mirror's copy as it stands")
+			}
+			imported, err := takeUp(t.Context(), out, newJob(t, all(next, anotherTree)), depot.Policy{}, nil)
 			if check(t, err); imported.Bytes != want {
 				t.Errorf("of %d pieces, %d bytes are reused, not %d", pieces, imported.Bytes, want)
 			}

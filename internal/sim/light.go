@@ -46,7 +46,7 @@ func (d *lightDisk) start(effect step.Effect) bool {
 		d.done, d.host.Done, d.host.everFinished = true, w.now, true
 		d.host.Memory = footprint(reflect.ValueOf(d.core), map[uintptr]bool{})
 		d.answer(step.Published{})
-	case step.Settle, step.Drop, step.Forget, step.Record:
+	case step.Settle, step.Retract, step.Drop, step.Forget, step.Record:
 	default:
 		return false
 	}

@@ -140,11 +140,12 @@ type Peer struct {
 
 // A Machine is the state of a peer's disk and vault.
 type Machine struct {
-	Disk  []Slot
-	Tasks []Task    // sorted
-	Fed   []Version // by piece: what its file's checksum was last fed
-	Flips int       // so many of the next reads are spoilt on their way from the vault
-	Err   string    // of the Fail in this run, if any
+	Disk        []Slot
+	Tasks       []Task    // sorted
+	Fed         []Version // by piece: what its file's checksum was last fed
+	Flips       int       // so many of the next reads are spoilt on their way from the vault
+	Err         string    // of the Fail in this run, if any
+	Retractions []step.Retract
 }
 
 // NewPeer returns a peer with an empty disk, which has yet to Start.
@@ -279,6 +280,8 @@ func (p *Peer) begin(effect step.Effect) {
 		p.add(Task{Kind: Hash, N: e.File, To: e.To})
 	case step.Settle:
 		p.Disk[e.Piece].Saved = true
+	case step.Retract:
+		p.Retractions = append(p.Retractions, e)
 	case step.Drop:
 		p.Disk[e.Piece] = Slot{}
 	case step.Record:

@@ -49,7 +49,7 @@ func (s *State) learnEndorsed(i int, root dataset.Hash) {
 		}
 		s.confirmed.Remove(i)
 	}
-	s.learn(i, root)
+	s.learn(i, root, step.Voted)
 }
 
 // Concede ends the job at a follower, which cannot read the vault to see for itself that a published hash is wrong.

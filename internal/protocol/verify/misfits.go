@@ -19,6 +19,7 @@ func (s *State) misfit(i int) {
 			record = binary.AppendUvarint(record, uint64(file))
 		}
 		s.emitRecord(record)
+		s.doubtSeal(i)
 	}
 	s.misfits.Add(i)
 	s.misfitted = true

@@ -14,7 +14,7 @@ func (v *View) Released() int { return v.released }
 // Proved takes a piece that the sum has borne out, unless anything is known against it.
 func (s *State) Proved(e step.Proved) {
 	if i := e.Piece; !s.present(i) && (!s.sure.Has(i) || s.truth[i] == e.Root) {
-		s.learn(i, e.Root)
+		s.learn(i, e.Root, step.Told)
 		s.store(i, e.Root, e.Data)
 	}
 }

@@ -1,24 +1,20 @@
 package replica
 
 import (
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/store"
+	"slices"
 )
 
-// The files of a pack are imported one by one, perhaps from several bases. If all have come, the pack is recorded.
+// The files of a pack are imported one by one, perhaps from several places. If all have come, the pack is recorded.
 // Otherwise those that have are kept as remnants, so that whoever reads the pack pays for the others alone.
 
-// An arrival is an extent that has been imported, and how far it may be believed.
+// An arrival is an extent that has been imported, with as much of its facts.Verdict as the core needs.
 type arrival struct {
-	root      dataset.Hash // zero until it has come
-	settled   bool
-	read      bool // it has the root of this peer's own read; see Replica.wasRead
-	firsthand bool // and that read skipped nothing
-	ownChunks bool // see Replica.ownChunks
-	owned     bool // all of it is among fileImport.ownIn
-	unproven  bool // some of it rests on this peer's read alone; see Replica.hadQuorum
+	root                           dataset.Hash // zero until it has come
+	settled, own, confirmed, guess bool
 }
 
 func (a arrival) come() bool { return a.root != dataset.Hash{} }
@@ -33,9 +29,7 @@ func newArrivals(j *job.Job) *arrivals {
 	return &arrivals{make([]byte, len(j.Files)*(j.RootSize()+1)), j.RootSize() + 1}
 }
 
-func (a *arrival) flags() [6]*bool {
-	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks, &a.unproven, &a.owned}
-}
+func (a *arrival) flags() [4]*bool { return [...]*bool{&a.settled, &a.own, &a.confirmed, &a.guess} }
 
 func (t *arrivals) set(file int, a arrival) {
 	var bits byte
@@ -78,12 +72,18 @@ func (h *importer) lacksFile(file int) bool {
 	return h.lacks(file, first, end)
 }
 
-// recordPacks follows the import from all bases.
+// recordPacks follows the import of all files.
 func (h *importer) recordPacks() {
-	roots, kept := make([]dataset.Hash, 0, dataset.MaxPackFiles), make([]dataset.Hash, 0, dataset.MaxPackFiles)
 	h.present = map[int]int{}
+	if h.members == nil || h.known == nil {
+		return
+	}
+	records := len(h.job.Files)*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
+	background.MakeRoom(2 * records)
+	h.store.ExpectRecords(len(h.held), records)
+	roots, kept := make([]dataset.Hash, 0, dataset.MaxPackFiles), make([]dataset.Hash, 0, dataset.MaxPackFiles)
 	for piece, held := range h.held {
-		if !held && h.members != nil && h.job.Layout.Piece(piece).Pack {
+		if !held && h.job.Layout.Piece(piece).Pack {
 			h.recordPack(piece, roots, kept)
 		}
 	}
@@ -91,40 +91,29 @@ func (h *importer) recordPacks() {
 
 // recordPack is given two empty buffers.
 func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
-	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
-	var own depot.OwnChunks
+	all, whole, some := arrival{settled: true, own: true, confirmed: true}, true, false
 	for e := range h.job.Layout.Extents(piece) {
 		a := h.members.of(e.File)
-		for n := 0; a.owned && n < e.Chunks; n++ {
-			own.Add(nthChunk(h.job.Layout, piece, e) + n)
-		}
-		if a.come() {
+		if a.come() && (a.settled || !a.guess) {
 			h.present[piece] += e.Size
 		}
-		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
-		all.unproven = all.unproven || a.unproven
+		whole, all.settled, all.own, all.confirmed = whole && a.come(), all.settled && a.settled, all.own && a.own, all.confirmed && a.confirmed
 		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
-			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks
-			some = true
+			kept[len(kept)-1], some = a.root, true
 		}
 	}
+	if some && !(whole && all.settled) && !h.kept(piece) {
+		depot.KeepMembers(h.store, piece, depot.EncodeMembers(h.job, kept))
+	}
 	if whole {
-		delete(h.present, piece)
+		if all.settled || !slices.ContainsFunc(slices.Collect(h.job.Layout.Extents(piece)), func(e dataset.Extent) bool { return h.members.of(e.File).guess }) {
+			delete(h.present, piece) // or else a wrong guess may have the pack fetched
+		}
 		all.root = job.JoinRoots(roots)
 		members := depot.EncodeMembers(h.job, roots)
-		if depot.NotePack(h.store, all.root, members); h.rebuildsTable {
+		if depot.NotePack(h.store, all.root, members); h.job.Rule == job.Seal {
 			h.packs[all.root] = members
 		}
-		if !all.firsthand {
-			depot.NoteOwnChunks(h.store, depot.Cut{Piece: piece, Root: all.root}, own)
-		}
-		h.store.Record(store.Piece{Index: piece, Root: all.root, Settled: all.settled})
 		h.hold(piece, all)
-	} else if members := depot.EncodeMembers(h.job, kept); some && !h.remnants.HasMembers(piece, members) {
-		if !all.ownChunks {
-			depot.NoteBorrowed(h.store, piece)
-		}
-		depot.NoteOwnMembers(h.store, piece, members, own)
-		depot.KeepMembers(h.store, piece, members)
 	}
 }

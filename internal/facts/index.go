@@ -1,0 +1,120 @@
+package facts
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"mete/internal/job"
+	"mete/internal/scratch"
+)
+
+// indexBytes is how much of an Index stays in memory. The rest lies in a temporary file, if there is room for one.
+const indexBytes = 4 << 20
+
+// An Index has some facts for each of a job's files, in eight bytes of memory for each file. It is filled
+// from one goroutine, and may then be read from many.
+type Index struct {
+	files int
+	last  []link // by file; nil while the index is empty
+	file  *os.File
+	spilt int64  // bytes in file
+	tail  []byte // the entries that follow those
+
+	heads   []batchKey // what entries have in common, by number
+	whys    []*Evidence
+	numbers map[batchKey]uint64
+}
+
+// A link has the offset of an entry in its upper 40 bits, and its length in the rest. Each entry begins with the link to its file's previous one.
+type link uint64
+
+// NewIndex returns an empty index for so many files.
+func NewIndex(files int) *Index { return &Index{files: files, numbers: map[batchKey]uint64{}} }
+
+// Add files some facts, which have the same evidence and Hasher.
+func (x *Index) Add(file int, facts []Fact) {
+	if x.last == nil {
+		x.last = make([]link, x.files)
+	}
+	key := batchKey{*facts[0].Why, facts[0].Hasher}
+	head, known := x.numbers[key]
+	if !known {
+		head = uint64(len(x.heads))
+		x.numbers[key], x.heads, x.whys = head, append(x.heads, key), append(x.whys, facts[0].Why)
+	}
+	start, b := len(x.tail), batch{coder{bytes: x.tail}, noFact}
+	number(&b.coder, &x.last[file])
+	number(&b.coder, &head)
+	for _, f := range facts {
+		b.add(f)
+	}
+	x.tail, x.last[file] = b.bytes, link(x.spilt+int64(start))<<24|link(len(b.bytes)-start)
+	if start/indexBytes != len(x.tail)/indexBytes {
+		x.spill()
+	}
+}
+
+func (x *Index) spill() {
+	for _, folder := range scratch.Folders() {
+		if x.file == nil {
+			x.file, _ = scratch.File(folder)
+		}
+	}
+	if _, err := x.file.WriteAt(x.tail, x.spilt); err == nil {
+		x.spilt, x.tail = x.spilt+int64(len(x.tail)), x.tail[:0]
+	}
+}
+
+// Has reports whether a file has any facts.
+func (x *Index) Has(file int) bool { return x.last != nil && x.last[file] != 0 }
+
+// Of returns a file's facts, in the order in which they were added.
+func (x *Index) Of(file int) (facts []Fact, err error) {
+	if !x.Has(file) {
+		return nil, nil
+	}
+	for at := x.last[file]; at != 0; {
+		c, offset, size := coder{reading: true}, int64(at>>24), int(at&(1<<24-1))
+		if offset >= x.spilt {
+			c.bytes = x.tail[offset-x.spilt:][:size]
+		} else if c.bytes = make([]byte, size); err == nil {
+			_, err = x.file.ReadAt(c.bytes, offset)
+		}
+		var head uint64
+		number(&c, &at)
+		if number(&c, &head); err != nil || head >= uint64(len(x.heads)) || int64(at>>24) > offset {
+			return nil, fmt.Errorf("reading a temporary file failed: %w", err)
+		}
+		had := len(facts)
+		facts = c.facts(facts, x.whys[head], x.heads[head].hasher)
+		slices.Reverse(facts[had:])
+	}
+	slices.Reverse(facts)
+	return facts, nil
+}
+
+// Close removes the temporary file.
+func (x *Index) Close() { _ = x.file.Close() }
+
+// ByFile yields the runs of a record's facts that are about one file.
+func ByFile(facts []Fact) func(yield func([]Fact) bool) {
+	return func(yield func([]Fact) bool) {
+		for len(facts) > 0 {
+			n := 1
+			for n < len(facts) && facts[n].File == facts[0].File {
+				n++
+			}
+			if !yield(facts[:n]) {
+				return
+			}
+			facts = facts[n:]
+		}
+	}
+}
+
+// IsRoot reports whether a fact's hash is what a job would have as the root of one of a file's extents.
+func IsRoot(j *job.Job, file int, f Fact) bool {
+	size := int64(j.Layout.PieceSize())
+	return f.Hasher == j.HasherOf(file) && f.Off%size == 0 && f.Len == min(size, f.File.Size-f.Off)
+}

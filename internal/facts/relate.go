@@ -1,0 +1,169 @@
+package facts
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/source"
+)
+
+// This file says which of a job's files a fact is about, and whether it still stands.
+
+// A relation says how a fact's file compares with one of the job's.
+type relation int
+
+const (
+	unrelated relation = iota
+	guessed            // only a seal or a hash could show that the two have the same bytes
+	tied               // they have the same hash, and another name or version
+	changed            // they have the same version, but the job's checksum is news
+	same
+)
+
+// Related reports whether a fact can be of any use for a file.
+func (j *Judge) Related(file int, f Fact) bool { return j.relate(file, f) != unrelated }
+
+// Same reports whether a fact is about the version of a file that the job has.
+func (j *Judge) Same(file int, f Fact) bool { return j.relate(file, f) >= changed }
+
+func (j *Judge) relate(file int, f Fact) relation {
+	was, is := *f.File, j.job.Files[file]
+	had, want := was.Checksum, is.Checksum
+	named := was.Name == is.Name
+	switch {
+	case was.Size != is.Size || f.Why.Mirrored && !want.Trusted() && j.seal == 0 || j.Rewritten(file, f):
+		return unrelated
+	case named && j.sameVersion(file, f):
+		conflict := had.Algorithm() == want.Algorithm()
+		if j.seal != 0 || !want.Known() || want.Presumed() || had == want || !conflict && !f.Why.Final {
+			return same
+		} else if conflict && !had.Trusted() || source.VersionIsMtime(is) { // then the checksum is all that shows a change
+			return guessed
+		}
+		return changed
+	// A file that keeps its name and its hash under a new version may have a stale hash, which only a read would show.
+	case Proves(want) && had == want && (!named || madeBySeal(f) || Relabelled(was, is)):
+		return tied
+	case j.seal != 0 || named && madeBySeal(f) && Proves(want) && had.Algorithm() != want.Algorithm():
+		return guessed
+	case named && was.Object == "" && was.Version == is.Version && want.Known() && !want.Presumed(): // release d013375 named no objects
+		return guessed
+	}
+	return unrelated
+}
+
+func (j *Judge) sameVersion(file int, f Fact) bool {
+	is := j.job.Files[file]
+	if own := j.job.OwnObject(file); own != "" && f.File.Object == own && f.Why.Host == j.Host { // --canonical has only given it another name
+		is.Object = own
+	}
+	return f.File.Same(is)
+}
+
+// madeBySeal reports whether a fact's version comes from a seal that was made without the vault. It can be compared with no other.
+func madeBySeal(f Fact) bool { return f.Why.Seal != 0 && f.File.Object == "" }
+
+// Rewritten reports whether a fact's object has been written again under its ETag, in a job whose seal is the store's hashes of the parts. Those may then be stale too.
+func (j *Judge) Rewritten(file int, f Fact) bool {
+	return j.job.PartSize != 0 && j.job.Files[file].SameByETag(*f.File) && !j.job.Files[file].Same(*f.File)
+}
+
+// Relabelled reports whether a file has kept its size and its hash, and differs only as --ignore-etags or --canonical would make it.
+func Relabelled(was, is dataset.File) bool {
+	if was.Size != is.Size || !Proves(is.Checksum) || was.Checksum != is.Checksum {
+		return false
+	} else if was.Object == is.Object {
+		return source.AnyVersion(is) || source.AnyVersion(was)
+	}
+	was.Object = is.Object
+	return was.Same(is) && (source.VersionIsUnique(is) || source.VersionIsMtime(is)) && source.HasETag(is)
+}
+
+// AtEndpoint joins a bucket to its store, in a host's name.
+const AtEndpoint = " at "
+
+// hasHost reports whether a fact's version means the same at the job's host. Earlier releases recorded a bucket without its store, or no host at all.
+func (j *Judge) hasHost(file int, f Fact) bool {
+	is, host := j.job.Files[file], f.Why.Host
+	return host == j.Host || host == "" || j.Mirror || strings.HasPrefix(j.Host, host+AtEndpoint) || j.seal != 0 || is.Checksum.Trusted() || source.VersionIsUnique(is)
+}
+
+// overlaps reports whether a retraction may be about any of a fact's bytes. It does not compare objects, which --canonical renames.
+func (r Retraction) overlaps(f Fact) bool {
+	if r.File == nil {
+		return true
+	}
+	was := *f.File
+	was.Object = r.File.Object
+	relabelled := was.Size == r.File.Size && source.AnyVersion(was) != source.AnyVersion(*r.File) // by --ignore-etags
+	return r.File.Name == was.Name && (r.File.Same(was) || relabelled) && (r.Len == 0 || r.Off < f.End() && f.Off < r.Off+r.Len)
+}
+
+// Unchallenged reports whether no retraction speaks against a fact. Only such a fact may be copied under another version, where no retraction would find it.
+func (j *Judge) Unchallenged(f Fact) bool {
+	for range j.failures(f, nil) {
+		return false
+	}
+	return !j.void(f)
+}
+
+// void reports whether a fact has been taken back, so that it supports nothing.
+func (j *Judge) void(f Fact) bool {
+	why := f.Why
+	for _, list := range [...][]Retraction{j.wide, j.byName[f.File.Name]} {
+		for _, r := range list {
+			covered := why.At <= r.At && r.overlaps(f)
+			switch r.Why {
+			case Misread:
+				covered = covered && (why.Kind == Read || why.Kind == Unopposed)
+			case Forgotten:
+				covered = covered && why.Partial
+			case Refuted:
+				covered = covered && (why.Job == r.Job || r.Job == 0 || !why.Final) && (why.Kind == Voted || why.Kind == Unopposed)
+			case Contradicted: // the vault's word stands, but not in the very file, which may have changed since
+				covered = !why.Final && why.Seal != 0 && (covered || why.Seal == r.Seal && (why.Kind == Sealed || r.overlaps(f)))
+			case Outvoted, SumFailed, HashFailed: // see failures
+				covered = false
+			}
+			if covered {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// failures yields the failed checksums that speak against a fact. A weak checksum does not if the operator has waived those.
+func (j *Judge) failures(f Fact, more []Retraction) iter.Seq[Retraction] {
+	return func(yield func(Retraction) bool) {
+		for _, list := range [...][]Retraction{j.byName[f.File.Name], more} {
+			for _, r := range list {
+				failed := (r.Why == SumFailed || r.Why == HashFailed) && !f.Why.Final && r.overlaps(f)
+				if failed && (r.File.Checksum.Trusted() || !j.SumsWaived) && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Restated returns a read of another file or version as a fact about one of the job's. That is always true, as it
+// claims only that the vault gave this peer those bytes. It counts once a seal or a hash has shown that the file has them.
+func Restated(j *job.Job, file int, read Fact) Fact {
+	why := *read.Why
+	why.Unpinned, why.Guessed, why.Mirrored = true, true, false
+	read.File, read.Why = Key(j.Files[file]), &why
+	return read
+}
+
+// Overruled reports whether a fact is only one read or one peer's word, where a job has finished with other bytes. others are facts that do not name its bytes.
+func (j *Judge) Overruled(file int, f Fact, others []Fact) bool {
+	return j.seal == 0 && !f.Why.Final && (f.Why.Kind == Read || f.Why.Kind == Told) && slices.ContainsFunc(others, func(other Fact) bool {
+		return other.Why.Final && other.Why.Kind != Read && f.Off <= other.Off && other.End() <= f.End() &&
+			j.relate(file, other) == same && (j.job.Rule == job.Direct && other.Why.Kind != Told && !j.void(other) ||
+			j.weigh(file, other, j.gather(file, []Fact{other}), nil).Standing == Settled)
+	})
+}

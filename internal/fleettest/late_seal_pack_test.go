@@ -1,0 +1,56 @@
+package fleettest
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"mete/internal/event"
+)
+
+// An unfinished job under the quorum rule has saved one pack of two small files. The next version has a seal, and changes one of them.
+func TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack(t *testing.T) {
+	t.Parallel()
+	const unchanged = 130
+	for _, command := range []string{"get", "agent"} {
+		t.Run(command, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				flags := []string{"--faults", "byzantine", "--beta", "0.25"}
+				f.Vault.Put("READY", []byte("0"))
+				f.Vault.Put("a", Chunks(1, "a")[:unchanged])
+				f.Vault.Put("large", Chunks(200, "monday"))
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+					if strings.HasSuffix(r.URL.Path, "/large") && r.Header.Get("Range") != "" {
+						w.WriteHeader(http.StatusServiceUnavailable)
+					} else {
+						next.ServeHTTP(w, r)
+					}
+				})
+				for _, p := range f.Peers {
+					p.Start(command, p.URL(), flags...)
+				}
+				f.Peers.Await(`"event":"saved"`)
+				for _, p := range f.Peers {
+					p.Stop()
+				}
+
+				f.Vault.Intercept(nil)
+				f.Vault.Put("READY", []byte("1"))
+				f.Vault.Put("large", Chunks(200, "tuesday"))
+				seal := filepath.Join(f.Dir, "seal")
+				f.Mete("seal", f.Vault.URL("sealer"), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(4*ChunkSize))
+				for _, p := range f.Peers {
+					p.Start(command, p.URL(), append(flags, "--seal", seal)...)
+				}
+				f.Peers.Await(DoneEvent)
+				for _, p := range f.Peers {
+					if reused := p.Events(event.Done)[0].ReusedBytes; reused < unchanged {
+						t.Errorf("%s had saved an unchanged file of %d bytes, but reused %d", p.Name, unchanged, reused)
+					}
+				}
+			})
+		})
+	}
+}

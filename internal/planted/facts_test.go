@@ -1,0 +1,35 @@
+package planted
+
+// inFacts are bugs that drop a fact, drop a retraction, or overrate a fact.
+var inFacts = []mutant{
+	{"the facts of a quorum dropped", "depot/witness.go", "\t\treturn facts.Voted\n", "\t\treturn 0\n",
+		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
+	{"the facts of own reads dropped", "pipeline/vault_piece.go", "if v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {", "if r.Unproved() {",
+		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
+	{"facts that are not synced with the journal", "depot/witness.go", "\td.SyncFirst(d.syncFacts)\n", "",
+		"replica.TestSavedPiecesOutlastAJobThatHadNotSettledThem", "saved bytes"},
+	{"facts that do not follow their bytes", "replica/candidates.go", "\treturn b.record(more...)\n", "\treturn nil\n",
+		"replica.TestOwnReadsAreKnownInPiecesThatAreCutAnew", "a stricter job takes"},
+
+	{"a refutation dropped by the core", "protocol/verify/testimony.go", "\ts.takeBack(step.Retract{What: step.Refuted})\n", "",
+		"replica.TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied", "where this peer had read 100"},
+	{"a failed checksum that retracts nothing", "pipeline/sumnotes.go", "\t\tkept.RetractFile(why, file)\n", "\t\t_ = why\n",
+		"node.TestAFileThatFailsItsHashIsOnRecordForLaterJobs", "the log has"},
+	{"a retraction that is written once", "facts/log.go", "if err = l.write(1, frames); !urgent", "if err = l.write(1, nil); !urgent",
+		"facts.TestNoDamageToOneFileOfTheLogLosesARecord", "a fact is lost"},
+	{"a retraction that does not follow its facts", "replica/places.go", "\t\t\t\th.log.Retract(r)\n", "",
+		"replica.TestARetractionFollowsItsFactsToAnotherOutput", "is settled"},
+	{"a journal resumed after its refutation", "depot/judged.go", "refuted = max(refuted, r.At)", "refuted = -1",
+		"replica.TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied", "where this peer had read 100"},
+
+	{"one peer's word taken for a quorum", "depot/witness.go", "\t\treturn facts.Told\n", "\t\treturn facts.Voted\n",
+		"replica.TestWhatIsInherited", "room_for_a_first_liar"},
+	{"a quorum believed against more liars", "facts/judge.go", " && why.Liars >= declared.Liars", "",
+		"replica.TestAChainOfRunsBuysNoOwnReadAgainAndInheritsNoForgery", "forgery"},
+	{"another member's read cast as a vote", "facts/judge.go", "return !Signs(j.job) || j.isSelf(why.Reader)", "return true",
+		"fleettest.TestACopiedDiskGivesNoReadASecondVote", "wrong copy"},
+	{"bytes believed that no fact names", "replica/span.go", "v.named[key] = f.Names(v.data[f.Off-s.from:][:f.Len])", "v.named[key] = true",
+		"replica.TestRotIsNotInherited", "wrong root"},
+	{"a forgeable root that proves a hash", "facts/judge.go", " || f.Why.Forgeable && !Credulous(j.job) {\n\t\t\tcontinue", " {\n\t\t\tcontinue",
+		"facts.TestWhatEachKindOfEvidenceIsWorth", "a hash by a forgeable root"},
+}

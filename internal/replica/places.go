@@ -1,0 +1,297 @@
+package replica
+
+import (
+	"cmp"
+	"hash/maphash"
+	"path"
+	"slices"
+	"sync"
+
+	"mete/internal/bitset"
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/facts"
+	"mete/internal/intact"
+	"mete/internal/legacy"
+	"mete/internal/state"
+)
+
+// This file finds where saved bytes may lie, and which facts may be about each of a job's files. It believes nothing: a wrong lead costs only a read of the disk.
+
+// A place is a folder that may hold saved files under their names.
+type place struct {
+	*Replica // which may be a stand-in
+	linkable bool
+	intact   func() intact.Record
+	loose    map[string][]depot.Loose // by name
+	// listed has the files whose very bytes a published copy's record says that it has. moved has the names of those that it calls otherwise.
+	listed, otherMode bitset.Set
+	moved             map[int]string
+}
+
+// placesOf returns them, the newest first. With finished, they begin with the copy at out itself.
+func placesOf(out string, own, others []*Replica, finished bool) (places []*place) {
+	add := func(r *Replica, linkable bool) {
+		for _, r := range r.withRepairs() {
+			places = append(places, &place{Replica: r.standIn(), linkable: linkable, intact: sync.OnceValue(func() intact.Record { return intact.Load(r.out) })})
+		}
+	}
+	if finished {
+		add(&Replica{out: out, root: out, phase: published}, true)
+	}
+	// An output's own files are all about to go, and are shared only with copies that might be linked to.
+	linkable := len(others) == 0 || slices.ContainsFunc(others, func(r *Replica) bool { return r.Linkable })
+	for _, r := range own {
+		add(r.standIn(), linkable)
+	}
+	for _, r := range others {
+		add(r.standIn(), r.Linkable)
+	}
+	return places
+}
+
+// finishedCopies returns the folders of the other finished copies on this disk.
+func finishedCopies(out string, places []*place, finished bool) (folders []string) {
+	for _, p := range places {
+		if p.Published() && !(finished && p.root == out) {
+			folders = append(folders, p.root)
+		}
+	}
+	return folders
+}
+
+// knowledge is what the logs say about the files that a job lacks.
+type knowledge struct {
+	judge        *facts.Judge
+	logs         []state.Folder // the oldest first, and the job's own last
+	own, foreign *facts.Index
+	renamed      map[string][]int32 // by each other name that a file has facts under
+}
+
+func (k *knowledge) close() {
+	k.own.Close()
+	k.foreign.Close()
+}
+
+// each calls visit with the facts in all the logs, a file's at a time, and with the index that they belong in.
+func (k *knowledge) each(visit func(*facts.Index, []facts.Fact)) (summaries []facts.Summary, err error) {
+	for n, log := range k.logs {
+		index := k.foreign
+		if n == len(k.logs)-1 {
+			index = k.own
+		}
+		summary, err := facts.Scan(log, func(record []facts.Fact) {
+			for some := range facts.ByFile(record) {
+				visit(index, some)
+			}
+		})
+		if summaries = append(summaries, summary); err != nil {
+			return nil, err
+		}
+	}
+	return summaries, nil
+}
+
+// learn reads the logs of the job and of all its places.
+func (h *importer) learn() error {
+	j := h.job
+	k := &knowledge{judge: facts.NewJudge(j, h.policy.Terms(), nil), own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}}
+	h.known = k
+	for _, p := range slices.Backward(h.places) {
+		out := p.output()
+		if err := legacy.Convert(out); err != nil {
+			return err
+		}
+		for _, log := range []state.Folder{state.At(disk.OS, out), state.At(disk.OS, p.out)} {
+			if log.Out != h.out && !slices.ContainsFunc(k.logs, func(other state.Folder) bool { return other.Out == log.Out }) {
+				k.logs = append(k.logs, log)
+			}
+		}
+	}
+	k.logs = append(k.logs, state.At(disk.OS, h.out))
+	names, accounted := dataset.NewIndex(j.Files), bitset.New(len(j.Files))
+	find := names.Finder()
+	summaries, err := k.each(func(index *facts.Index, some []facts.Fact) {
+		file, ok := find(some[0].File.Name)
+		if !ok || some[0].File.Size != j.Files[file].Size || !h.lacksFile(file) {
+			return
+		}
+		index.Add(file, some)
+		// A file is looked for under no other name if it was finished as it is, or has kept its hash, which may then be stale.
+		sum := some[0].File.Checksum
+		if same := k.judge.Same(file, some[0]); same && some[0].Why.Final || !k.judge.Related(file, some[0]) && sum.Known() && sum == j.Files[file].Checksum {
+			accounted.Add(file)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	h.takeRetractions(summaries, names)
+	if err := h.findRenamed(names, accounted); err != nil {
+		return err
+	}
+	for _, p := range h.places {
+		if err := h.survey(p, names); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeRetractions gives the judge those of every log. They follow the facts into the job's own.
+func (h *importer) takeRetractions(summaries []facts.Summary, names dataset.Index) {
+	type value struct {
+		facts.Retraction
+		file dataset.File
+	}
+	var all []facts.Retraction
+	seen := map[value]bool{}
+	for n, summary := range slices.Backward(summaries) {
+		for _, r := range summary.Retractions {
+			v := value{Retraction: r}
+			if r.File != nil {
+				v.File, v.file = nil, *r.File
+			}
+			if seen[v] {
+				continue
+			} else if seen[v], all = true, append(all, r); h.log != nil && n < len(summaries)-1 {
+				h.log.Retract(r)
+			}
+		}
+		if h.common.At = max(h.common.At, summary.Clock); h.log != nil {
+			h.log.Advance(summary.Clock)
+		}
+	}
+	h.known.judge = facts.NewJudge(h.job, h.policy.Terms(), all)
+}
+
+// A clue may identify a file as one that had another name.
+type clue struct {
+	size          int64
+	sum           dataset.Checksum
+	version, base string
+}
+
+var clueSeed = maphash.MakeSeed()
+
+func (c clue) hash() uint64 { return maphash.Comparable(clueSeed, c) }
+
+// clues returns a file's. A hash is proof. The rest are guesses for a seal to check, which finds only whole pieces by their hashes.
+func clues(f *dataset.File, guess, bySize bool) (list []uint64) {
+	if facts.Proves(f.Checksum) {
+		list = append(list, clue{size: f.Size, sum: f.Checksum}.hash())
+	}
+	if guess {
+		list = append(list, clue{size: f.Size, version: f.Version}.hash(), clue{size: f.Size, base: path.Base(f.Name)}.hash())
+	}
+	if guess && bySize {
+		list = append(list, clue{size: f.Size}.hash())
+	}
+	return list
+}
+
+// mostNames bounds the old names that one clue leads to, and the files that one guess is tried on.
+const mostNames = 4
+
+// findRenamed files the facts that may be about a lacking file under another name.
+func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error {
+	type lead struct {
+		clue uint64
+		file int32
+	}
+	j, k := h.job, h.known
+	sealed, direct := len(j.SealPages) > 0, h.policy.SealEntries != nil
+	var leads []lead
+	for file := range j.Files {
+		if f := &j.Files[file]; !accounted.Has(file) && !f.Seal && h.lacksFile(file) {
+			for _, c := range clues(f, sealed, true) {
+				leads = append(leads, lead{c, int32(file)})
+			}
+		}
+	}
+	if len(leads) == 0 {
+		return nil
+	}
+	slices.SortFunc(leads, func(a, b lead) int { return cmp.Compare(a.clue, b.clue) })
+	followed := map[uint64][]string{}
+	_, err := k.each(func(index *facts.Index, some []facts.Fact) {
+		was := some[0].File
+		namesake, stays := names.Find(was.Name)
+		// Under the direct rule no index finds the pieces of a file that has taken another's name.
+		guess := sealed && (!stays || direct && !k.judge.Same(namesake, some[0]))
+		for n, c := range clues(was, guess, !some[0].Why.Final || direct) {
+			first, _ := slices.BinarySearchFunc(leads, c, func(l lead, c uint64) int { return cmp.Compare(l.clue, c) })
+			proof := n == 0 && facts.Proves(was.Checksum)
+			if first == len(leads) || leads[first].clue != c || !proof && first+mostNames < len(leads) && leads[first+mostNames].clue == c {
+				continue
+			} else if known := slices.Contains(followed[c], was.Name); !known && len(followed[c]) == mostNames {
+				continue
+			} else if !known {
+				followed[c] = append(followed[c], was.Name)
+			}
+			for ; first < len(leads) && leads[first].clue == c; first++ {
+				if file := leads[first].file; j.Files[file].Name != was.Name {
+					index.Add(int(file), some)
+					if files := k.renamed[was.Name]; len(files) == 0 || len(files) < mostNames && !slices.Contains(files, file) {
+						k.renamed[was.Name] = append(files, file)
+					}
+				}
+			}
+			return
+		}
+	})
+	return err
+}
+
+// survey reads what a place's record says lies there.
+func (h *importer) survey(p *place, names dataset.Index) error {
+	j := h.job
+	p.listed, p.otherMode, p.moved, p.loose = bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]string{}, map[string][]depot.Loose{}
+	if !p.Published() {
+		r, err := p.open()
+		if r == nil {
+			return err
+		}
+		loose, err := depot.LooseBytes(r.Job, r.out)
+		for file, runs := range loose {
+			if f := r.Job.Files[file]; !f.Seal {
+				p.loose[f.Name] = runs
+			}
+		}
+		return err
+	}
+	outline, err := depot.ReadOutline(p.out)
+	if err != nil { // its files are read, then
+		return nil
+	}
+	var mu sync.Mutex
+	list := func(file int, was *dataset.File) {
+		is := &j.Files[file]
+		if was.Name == is.Name && was.Same(*is) || facts.Proves(is.Checksum) && was.Checksum == is.Checksum {
+			mu.Lock()
+			defer mu.Unlock()
+			if was.Name != is.Name && !p.listed.Has(file) {
+				p.moved[file] = string([]byte(was.Name))
+			} else if was.Name == is.Name {
+				delete(p.moved, file)
+			}
+			p.listed.Add(file)
+		}
+	}
+	outline.MayList(func(was dataset.File) bool {
+		files := h.known.renamed[was.Name]
+		if file, ok := names.Find(was.Name); ok {
+			files = append(slices.Clip(files), int32(file))
+		}
+		for _, file := range files {
+			if list(int(file), &was); was.Mode != j.Files[file].Mode {
+				mu.Lock()
+				p.otherMode.Add(int(file))
+				mu.Unlock()
+			}
+		}
+		return false
+	})
+	return nil
+}
