@@ -23,6 +23,6 @@ is noted before the next sync, and passed to every link ahead of the file's piec
 Eight peers with twenty such files each began twice, and the fleet read each chunk once.
 
 **Where peers may lie,** nobody is told, since a false digest would fail honest peers. Only the file's readers check it there. For the
-others the file has no checksum, which is assumption A1. `mete seal` checks only the files of up to 1 MiB in this way.
+others the file has no checksum, which is assumption A1. `mete seal` reads each file whole, and holds it to a digest that comes with its first bytes.
 
 **Tests.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web, and digests_test.go in internal/fleettest.

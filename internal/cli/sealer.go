@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,7 @@ type sealer struct {
 	log         *slog.Logger
 	read        atomic.Int64   // bytes
 	reader      *source.Reader // of source
+	digests     sync.Map       // see noteDigest
 	// etagsAreSums says that the last presumed sum that the vault was asked about was right.
 	etagsAreSums atomic.Bool
 }
@@ -69,7 +71,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	var b bytes.Buffer
 	if s.source != nil {
 		expectsTLS := s.readTwice == "auto" && !s.readTwice.from(s.source)
-		s.reader = &source.Reader{Source: s.source, ChunkSize: s.cut.chunkSize, OnRetry: s.retrying, RefusePlaintext: expectsTLS}
+		s.reader = &source.Reader{Source: source.WatchDigests(s.source, s.noteDigest), ChunkSize: s.cut.chunkSize, OnRetry: s.retrying, RefusePlaintext: expectsTLS}
 	}
 	open := func(f dataset.File) (io.ReadCloser, error) { return s.openChecked(ctx, f) }
 	if err := seal.Write(&b, subject, open); err != nil {

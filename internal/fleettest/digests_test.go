@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path"
+	"path/filepath"
 	"testing"
 )
 
@@ -92,5 +93,20 @@ func TestADigestOutlastsTheRunThatSawIt(t *testing.T) {
 		f.Vault.Intercept(nil)
 		p.Get()
 		p.AwaitFailure("does not match")
+	})
+}
+
+func TestAFileThatFailsADigestOfItsReadsIsNotSealed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		const chunks = 2 << 20 / ChunkSize // too large for one answer to be checked by itself
+		sound, out := Chunks(chunks, "a"), filepath.Join(f.Dir, "seal")
+		f.Vault.Put("a", Chunks(chunks, "damaged"))
+		sendDigestsWithReads(f, map[string][]byte{"a": sound})
+		seal := []string{"seal", f.Vault.URL("publisher"), "--out", out}
+		run := f.start("operator", seal)
+		run.AwaitExit(1)
+		run.Await("does not match the digest")
+		f.Vault.Put("a", sound)
+		f.Mete(seal...)
 	})
 }

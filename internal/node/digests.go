@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"maps"
 
@@ -9,7 +8,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/mesh"
-	"mete/internal/source"
 )
 
 // A web server may send a file's Repr-Digest with its reads, though the listing had none. Only the file's readers see that digest,
@@ -25,22 +23,13 @@ type lateDigests struct {
 	unnoted bool                     // some are not yet on the disk
 }
 
-// A digestWatcher is a vault that tells its node of each digest that comes with a read.
-type digestWatcher struct {
-	source.Source
-	node *Node
-}
-
-func (w digestWatcher) Open(ctx context.Context, f dataset.File, off, size int64) (*source.Answer, error) {
-	answer, err := w.Source.Open(ctx, f, off, size)
-	if n := w.node; err == nil && answer.Digest.Known() && len(n.job.SealPages) == 0 {
-		if file, found := dataset.Search(n.job.Files, f.Name); found {
-			n.mu.Lock()
-			defer n.mu.Unlock()
-			n.learnDigests(map[int]dataset.Checksum{file: answer.Digest})
-		}
+// sawDigest takes a digest that has come with a read.
+func (n *Node) sawDigest(f dataset.File, digest dataset.Checksum) {
+	if file, found := dataset.Search(n.job.Files, f.Name); found && len(n.job.SealPages) == 0 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.learnDigests(map[int]dataset.Checksum{file: digest})
 	}
-	return answer, err
 }
 
 // learnDigests takes the digests out of sums, and passes on those that are new. The lock is held.

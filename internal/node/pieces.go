@@ -7,6 +7,7 @@ import (
 	"mete/internal/event"
 	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
+	"mete/internal/source"
 )
 
 // Pieces is the copy on disk, as the event loop sees it. pipeline.Disk is the real one.
@@ -55,7 +56,7 @@ type MismatchError = pipeline.MismatchError
 
 func (n *Node) openPipeline() {
 	c := &n.cfg
-	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: digestWatcher{c.Source, n}, Out: c.Out, Log: c.Log,
+	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: source.WatchDigests(c.Source, n.sawDigest), Out: c.Out, Log: c.Log,
 		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice, RefusePlaintext: !c.ReadTwice && !c.Policy.ReadOnce,
 		Rehash: c.Rehash, Scrub: c.Scrub, Vacant: c.Vacant}, n.depot, n.sums, pipelineHost{n})
 }
