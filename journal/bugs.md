@@ -821,3 +821,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [widened-program-stays-unrunnable](bug-widened-program-stays-unrunnable.md): A program that first came as 744 stayed so when the source made it 755
 - [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
 - [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy
+
+**Found in a45b5564**
+- [datasets-share-room-and-jam](bug-datasets-share-room-and-jam.md): Two datasets each took half of the free disk, and neither finished
+- [pruning-deletes-running-jobs-data](bug-pruning-deletes-running-jobs-data.md): An agent deleted the version that a running job was using
+- [rollback-waits-ten-minutes](bug-rollback-waits-ten-minutes.md): Agents stayed on a bad release for ten minutes after the good seal was put back
