@@ -734,6 +734,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
 - [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
 - [short-file-costs-its-pack](bug-short-file-costs-its-pack.md): A short file in an unfinished copy cost its whole pack
+- [guess-costs-unchanged-file](bug-guess-costs-unchanged-file.md): A wrong guess cost the unchanged files of its pack
 - [single-file-never-reopens](bug-single-file-never-reopens.md): On tmpfs or FUSE, a single file that one release had closed stayed closed
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
@@ -769,7 +770,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
 - [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
 - [stray-among-repairs-is-deleted](bug-stray-among-repairs-is-deleted.md): A stray file among the files under repair was deleted with its job
-- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted (open, at least in part)
+- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted
 - [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
 - [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
 - [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status

@@ -3,11 +3,13 @@ package fleettest
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -18,7 +20,7 @@ func TestAFileThatIsAddedToAnEarlierJobIsSetAside(t *testing.T) {
 
 func TestAFileThatIsAddedToAnEarlierJobOutlastsThatJobsRecord(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
-		knownbug.Expect(f.T, "stray-goes-with-lost-record", addToAnEarlierJob(f, func() {
+		f.Must(addToAnEarlierJob(f, func() {
 			jobs, err := store.Archived(f.Peers[0].Out)
 			f.Must(err)
 			records, err := filepath.Glob(filepath.Join(state.Dir(jobs[0].Out), string(state.Job)+"*"))
@@ -57,4 +59,53 @@ func addToAnEarlierJob(f *Fleet, meanwhile func()) error {
 		return fmt.Errorf("it has set aside %q", kept)
 	}
 	return nil
+}
+
+func TestAFileThatIsAddedToAnUnfinishedCopyOutlastsItsRecords(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string][]state.Name{
+		"the job's":         {state.Job, state.Journal},
+		"and the facts too": {state.Job, state.Journal, state.Facts, state.FactsCopy},
+	} {
+		for _, command := range []string{"get", "agent"} {
+			t.Run(command+"/"+name, func(t *testing.T) {
+				Run(t, 1, func(f *Fleet) { addAndLoseRecords(f, command, lost) })
+			})
+		}
+	}
+}
+
+func addAndLoseRecords(f *Fleet, command string, lost []state.Name) {
+	p := f.Peers[0]
+	f.Vault.Put("sub/a", Chunks(300, "monday"))
+	resume := f.Vault.HoldAfter(3)
+	p.Start(command, p.URL())
+	p.Await(`"event":"saved"`)
+	p.Stop()
+	resume()
+	dir := state.Dir(p.Out)
+	if command == "agent" {
+		versions, _ := filepath.Glob(p.Out + "/versions/.*.mete")
+		dir = versions[0]
+	}
+	f.Must(os.WriteFile(filepath.Join(state.Stage.In(dir), "sub/notes"), []byte("mine"), 0o644))
+	for _, name := range lost {
+		f.Must(os.Remove(name.In(dir)))
+	}
+	f.Vault.TakeBill()
+	p.Start(command, p.URL())
+	p.Await(DoneEvent)
+	p.Await(`"event":"set_aside"`)
+	var kept []string
+	f.Must(filepath.WalkDir(filepath.Dir(p.Out), func(path string, entry fs.DirEntry, err error) error {
+		if _, aside, ok := strings.Cut(path, store.AsideInfix); ok && !entry.IsDir() {
+			kept = append(kept, aside)
+		}
+		return nil
+	}))
+	if knows := !slices.Contains(lost, state.Facts); !slices.Contains(kept, "1/sub/notes") || knows && len(kept) > 1 {
+		f.Errorf("it has set aside %q", kept)
+	} else if bill := f.Vault.TakeBill(); knows && bill.Total >= 300 {
+		f.Errorf("it read %d chunks, though the facts name some that it had", bill.Total)
+	}
 }

@@ -144,7 +144,7 @@ func addFacts(log *facts.Log, home state.Folder, r record, at int64) error {
 func readJob(home state.Folder, r record) (*oldJob, error) {
 	read := func() (depot.Past, error) { return depot.ReadPast(r.out) }
 	if r.out == "" {
-		read = func() (depot.Past, error) { return readLastNight(home.Out) }
+		read = func() (depot.Past, error) { return LastNight(home.Out) }
 	}
 	past, err := read()
 	if err != nil {

@@ -83,7 +83,8 @@ type lastNight struct {
 	}
 }
 
-func readLastNight(out string) (depot.Past, error) {
+// LastNight reads the record that release 0790001 kept of the copy at an output while it made the next.
+func LastNight(out string) (depot.Past, error) {
 	note, err := state.Gob[lastNight](state.LastNight).Read(out)
 	if err != nil {
 		return depot.Past{}, err

@@ -43,7 +43,7 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (w way
 	if last == nil || err != nil {
 		return w, err
 	} else if last.Published() {
-		err = lastNight.Remove(out)
+		err = state.Bytes(state.LastNight).Remove(out)
 	} else {
 		err = last.Reclaim(ctx)
 	}
