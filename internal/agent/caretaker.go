@@ -17,7 +17,9 @@ func (a *agent) lookAfterCurrent(ctx context.Context) {
 		if err := a.versions.follow(); err != nil {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
 		}
+		a.versions.mu.Lock() // a sync may be taking up the folder in a new place
 		watchAccess(ctx.Err() != nil)
+		a.versions.mu.Unlock()
 		a.tellStatus()
 	}
 	look()
