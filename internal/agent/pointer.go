@@ -59,9 +59,6 @@ func (p *pointers) oldWarning() string { return *cmp.Or(p.servedOld.Load(), new(
 // pointer makes one attempt to read the pointer. It returns the latest that it has ever seen, since a cache may serve an older one.
 func (a *agent) pointer(ctx context.Context, r repo.Reader) (*repo.Pointer, error) {
 	p, err := r.Pointer(ctx)
-	if errors.Is(err, source.ErrChanged) { // it was replaced in mid-read, which is no fault
-		p, err = r.Pointer(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -99,6 +99,18 @@ func (r *Room) pruned(a *agent) {
 	r.update(a, func(t *tenant) { t.freeing = time.Now().Add(exchange.RetiredFor + time.Second) })
 }
 
+// siblings returns the links to the versions in use of all the other agents, on any disk.
+func (r *Room) siblings(a *agent) (links []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for other := range r.tenants {
+		if other != a {
+			links = append(links, other.versions.link())
+		}
+	}
+	return links
+}
+
 // neighbours returns the other agents on a's disk.
 func (r *Room) neighbours(a *agent) map[*agent]tenant {
 	r.mu.Lock()

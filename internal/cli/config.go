@@ -55,7 +55,7 @@ func sectionLayer(section map[string]any, origin string) layer {
 }
 
 // listSettings are the flags that may be a list in the config file.
-var listSettings = []string{"include", "exclude", "join", "local", "allow"}
+var listSettings = []string{"include", "exclude", "join", "local", "reuse", "allow"}
 
 // checkSection checks the whole file, also the parts for other commands: a
 // misspelt "faults" that went unnoticed would leave a fleet trusting its liars.

@@ -58,6 +58,8 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	// what it adds to that pass was not measured. Turn it on if you distrust who can write to the disk. See
 	// journal/bug-rotten-copy-called-done.md.
 	f.BoolVar(&p.rehash, "rehash", false, "work out the digest and checksum of untouched files afresh; every byte is read and held to its recorded hash in any case")
+	// Spares reading from the vault what a copy on this machine has. Off, since mete cannot know of such a copy. See journal/reusing-a-folder.md.
+	f.StringArrayVar(&p.policy.Reuse, "reuse", nil, "take from this `folder`, such as an rsync copy, whatever a seal or a hash proves; it is never changed; may be repeated")
 	f.DurationVar(&p.scrub, "scrub", 7*24*time.Hour, "while serving, read the whole copy once in this time, and repair any rot; 0 is never")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
@@ -113,7 +115,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if err = p.check(); err != nil {
 		return cfg, terms, err
 	}
-	if err = checkApart(rawURL, p.out); err != nil {
+	if err = cmp.Or(checkApart(rawURL, p.out), p.checkReuse()); err != nil {
 		return cfg, terms, err
 	}
 	if terms, err = p.terms(rawURL); err != nil {

@@ -55,7 +55,7 @@ var homonyms = map[string][]string{
 	"demo":   {"seed", "web"},
 	"fleet":  {"followers", "secret"},
 	"run":    {"release"},
-	"seal":   {"out"},
+	"seal":   {"out", "reuse"},
 	"status": {"timeout"},
 	"vault":  {"listen", "seal", "seed"},
 }

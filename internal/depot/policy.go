@@ -20,6 +20,8 @@ type Policy struct {
 	Host string
 	// Mirror is the operator's word that other hosts have the same objects.
 	Mirror bool
+	// Reuse names folders of any origin, and Siblings the copies of an agent's other datasets. An import takes from them what a seal or a hash proves.
+	Reuse, Siblings []string
 	// SealEntries, if not nil, is the whole table of the job's seal. Only the direct rule has that from the start.
 	SealEntries []byte
 	// FormerVersion, if not nil, is as in the vault's traits.
