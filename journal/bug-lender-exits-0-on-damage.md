@@ -11,3 +11,6 @@
 **Left.** A later job never writes to the output, so the repair waits for the next run.
 
 **Test.** `TestAGetThatFindsItsOutputDamagedInALaterJobFailsIfItIsStopped` in internal/fleettest, which failed before.
+
+**Mended in full.** Once a later job has found the output intact, damage that it finds afterwards is repaired: the file that the second copy has fetched again is checked against the output's own record, and published there as any repair is.
+What an analysis changed before that job began is still left alone, and the `get` exits with 1. `TestAGetRepairsItsOutputWhileItServesALaterJob` now passes.

@@ -17,3 +17,6 @@ of bytes that are there already, and publishes nothing. That replaced both the c
 A `get` with no room for that file, or even for the job's records, still warns and leaves. It then counts against `--beta`, like any peer with a full disk.
 
 **Test.** `get-tight-roster.txtar` and `TestALaterJobTakesNoRoomForTheData`, which failed before. `TestALaterJobOnlyReadsAFinishedOutput` holds the output still under ten kinds of change.
+
+**Mended.** If the state folder has no room, the later job keeps its records, and any file that was edited, in `$TMPDIR`. It does not fall back on `/dev/shm`, since an edited file may be larger than memory; with no room in either place it still warns and leaves. They go when the run ends, and the next run removes any that a kill has left.
+Running the later job at the output itself would need no room only where it has the very same pieces, and would reset the modes and times under an analysis that is at work there. `TestGetsWithNoRoomForALaterJobStayForALateMember` now passes.

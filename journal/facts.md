@@ -44,3 +44,29 @@ which made the pack whole. So it stopped counting the other file as present, and
 version that the seal names. That is wrong only if the vault served another version then, and has gone back since. The fourth promise owes such a piece once it has been reported as saved. A part of a piece is not taken.
 
 **Quarantine stayed,** though the plan was to delete it. Without it, a vault that withdraws its hash makes a peer buy saved pieces again. It is now one verdict of the judge.
+
+## What the review found
+
+A second engineer tried to make the judge trust too much, with a seeded test in which one member's reads are damaged. It gave a wrong copy on 23 of 300 sequences, 8 of which the last release fails too.
+
+| Find | Mend |
+|---|---|
+| A damaged read had been finished, and a seal had then mended it. A third job went back to the damage, as an older version's log still had its fact, under another kind of hash. | When a copy is published, facts that may disagree are held to its bytes. Those that name other bytes are retracted (`facts/displace.go`). |
+| Under `--ignore-etags` a job could use a fact that its own retraction did not cover. | A retraction covers the file under both labels. |
+| A write could be carried out after a refutation that the core had emitted later, and so outlive it. | A fact's time is that at which the core emitted it. |
+| A refutation spared the quorums that the job had imported from an unfinished one. | It covers those of every unfinished job. |
+| A retraction in the second file was missed if that was the shorter. | Both are read unless their sizes agree. |
+
+**Still open.** Facts are held to the bytes just after the publish. If the peer is killed in between, and its next run is another job, the first find can still happen.
+The mend is to do it before the publish, or to have the next import finish it.
+
+## What is left: one staging folder
+
+The trust rules have gone, but the archive has not. A job that gives way is still moved to `earlier/`, where it is only a place that may have bytes, and a finished `get` still serves a later job from a second copy.
+So `replica`, `depot`, `store` and `facts` have about 17,000 lines, where the first three had 14,970. In this order:
+
+1. Keep the stage when the job changes, and begin only a new journal. Import already patches a file in place, and believes no place. A stage file that another version of the file displaces needs a side folder, by its version.
+2. Write loose bytes (`parts`, `jottings`) into the stage's files or that side folder when their job ends. `depot/loose.go` is the only reader of an old job's journal for bytes.
+3. Move the count of reads, the seal's table and the farewells (`replica/jobs.go`) to notes of their own. `resolve/lastsync.go` is the other reader of the archive.
+4. Delete `store.Archive`, `Spared`, the heirs of `Compact`, `replica/{outgoing,reclaim,supersede}.go` and `trim`.
+5. Let a job run at any finished folder whose facts uphold it, with a journal of its own. That ends the second copy, the guest's notes and the agent's standbys.

@@ -3,8 +3,12 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"mete/internal/dataset"
@@ -24,7 +28,7 @@ import (
 
 // Once done has been said, an analysis may be at work in the output, so no job is opened there again. But peers
 // that start under a late seal need those that are done. These join the sealed job with a second copy, which lies in
-// the state folder, and goes when the run ends. It borrows the output's files, so it holds only records, and files that differ.
+// the state folder if that has room, and goes when the run ends. It borrows the output's files, so it holds only records, and files that differ.
 
 var errOutdated = errors.New("a seal that came after done describes other content than this copy has, or an object was overwritten; run again to sync that")
 
@@ -39,8 +43,10 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 	if p.Policy.Lender, err = state.Locate(f.Peer.Out); err != nil {
 		return err
 	}
-	p.Out, p.StandsFor, p.Older = state.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
+	p.Out, p.StandsFor, p.Older = f.secondCopies()[f.second], f.Peer.Out, []*replica.Replica{output}
 	p.Base = p.Out
+	second, policy, wasIntact := p.Out, p.Policy, false
+	policy.Lender = ""
 	p.Report = func(e event.Event) {
 		switch e.Event {
 		case event.Saved: // it is about to be thrown away
@@ -56,8 +62,9 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 				f.unfit = errOutdated
 			case lacksShape(output.Job.Files, j.Files):
 				f.unfit = errShapeless
-			case output.Intact(ctx):
-				f.unfit = nil
+			// What an analysis did to the output before this job is left as it is. Damage since is repaired, as it was under the first job.
+			case output.Intact(ctx) || wasIntact && f.mend(ctx, output, second, policy):
+				f.unfit, wasIntact = nil, true
 				_ = output.NoteRetimed(j) // or else the next run reads those objects again
 			case ctx.Err() != nil:
 				return
@@ -73,6 +80,33 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 		f.report(e)
 	}
 	return nil
+}
+
+// mend repairs the output with the files that the second copy has fetched again, and reports whether that has left it intact.
+func (f *Fetch) mend(ctx context.Context, output *replica.Replica, second string, p depot.Policy) bool {
+	if err := output.MendFrom(ctx, state.StagePath(second), p); err != nil {
+		f.Peer.Log.Warn("could not repair the output", "err", err)
+	}
+	return output.Intact(ctx)
+}
+
+// secondCopies returns the places for the second copy, in the order in which they are tried. The second is for an output whose disk has no room.
+func (f *Fetch) secondCopies() []string {
+	out, _ := state.Locate(f.Peer.Out)
+	name := fmt.Sprintf("mete-serving-%d-%.8x", os.Geteuid(), sha256.Sum256([]byte(out)))
+	return []string{state.ServingPath(f.Peer.Out), filepath.Join(os.TempDir(), name)}
+}
+
+// moveSecondCopy follows a failure that may be the disk's, and reports whether there is another place to try.
+func (f *Fetch) moveSecondCopy(why error) bool {
+	places := f.secondCopies()
+	if f.second+1 == len(places) {
+		return false
+	}
+	f.dropSecondCopy()
+	f.second++
+	f.Peer.Log.Warn("there is no room for the records of the job that only serves; keeping them elsewhere", "at", filepath.Dir(places[f.second]), "err", why)
+	return true
 }
 
 // lacksShape reports whether a copy lacks something of a sealed tree that no digest covers.
@@ -115,8 +149,15 @@ var servedNote = state.Gob[served](state.Served)
 
 // dropSecondCopy removes the second copy, if there is one, and keeps a note of what it gained.
 func (f *Fetch) dropSecondCopy() {
-	if err := f.noteServed(state.ServingPath(f.Peer.Out)); err != nil {
-		f.Peer.Log.Warn("could not keep what was learnt under the late seal; the next run will ask for it again", "err", err)
+	for n, second := range f.secondCopies() {
+		if n > 0 && !state.Owned(second) { // anybody may write to that folder
+			continue
+		} else if err := f.noteServed(second); err != nil {
+			f.Peer.Log.Warn("could not keep what was learnt under the late seal; the next run will ask for it again", "err", err)
+		}
+		if n > 0 {
+			_ = disk.RemoveAll(disk.OS, state.Dir(second)) // a failure costs only room
+		}
 	}
 	state.RemoveServing(f.Peer.Out)
 }

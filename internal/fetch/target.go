@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"time"
 
+	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -49,9 +51,15 @@ func (t target) Commit(context.Context, string) error {
 	return nil
 }
 
-// Recover notes what the failure shows of an output that was called done.
-func (t target) Recover(_ context.Context, f runner.Failure) bool {
+// Recover notes what the failure shows of an output that was called done, and finds the second copy another place if it has no room.
+func (t target) Recover(ctx context.Context, f runner.Failure) bool {
+	unopened := f.Stage == runner.Inheriting && errors.As(f.Err, new(*fs.PathError))
 	switch {
+	case t.serving && ctx.Err() == nil && (disk.Full(f.Err) || unopened) && t.moveSecondCopy(f.Err):
+		if f.FoundWrong {
+			t.unfit = cmp.Or(t.unfit, errDamaged)
+		}
+		return true
 	case f.Stage == runner.Serving && (!t.serving || f.FoundWrong):
 		t.unfit = cmp.Or(t.unfit, errDamaged) // it was stopped in the midst of a repair
 	case t.serving && f.FoundWrong:

@@ -1,7 +1,6 @@
 package fleettest
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"mete/internal/disk"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -121,17 +119,17 @@ func TestAGetThatFindsItsOutputDamagedInALaterJobFailsIfItIsStopped(t *testing.T
 
 // A file in the way of the later job's folder stands for a disk with no room at all.
 func TestGetsWithNoRoomForALaterJobStayForALateMember(t *testing.T) {
-	withFourPeers(t, func(f *Fleet, early Peers, _ *Peer) {
+	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
 		early.Get()
 		early.AwaitDone()
 		f.Must(os.WriteFile(filepath.Dir(state.ServingPath(early[0].Out)), nil, 0o600))
-		addMember(f).Get()
-		var broken error
+		added := addMember(f)
+		added.Get()
 		if Until(early[0].Exited) {
-			broken = errors.New("it has left a member that has yet to start")
-			early[0].Await("can't serve the peers")
+			f.Fatal("it has left a member that has yet to start")
 		}
-		knownbug.Expect(f, "tight-disk-strands-new-member", broken)
+		late.Get()
+		append(early, added, late).AwaitExit(0)
 	})
 }
 
@@ -144,10 +142,10 @@ func TestAGetRepairsItsOutputWhileItServesALaterJob(t *testing.T) {
 		p.AwaitCount(DoneEvent, 2)
 		f.Must(os.WriteFile(filepath.Join(p.Out, "a"), Chunks(200, "rot"), 0o644))
 		p.AwaitCount(DoneEvent+`|"event":"failed"`, 3)
-		var broken error
 		if sum, _ := TreeSum(p.Out); sum != f.Vault.Sum() {
-			broken = errors.New("it only reports the damage")
+			f.Error("it only reports the damage")
 		}
-		knownbug.Expect(f, "later-job-leaves-rot", broken)
+		p.Stop()
+		p.AwaitExit(0)
 	})
 }
