@@ -65,7 +65,28 @@ that reads use. Google takes parts in parallel only as objects that are then com
 
 ## Speed
 
-To be measured with `bench/publish.sh`.
+The goals were a first publish as fast as `rclone copy`, and one with 1% of a million files changed twice as fast as `rclone sync`.
+[The design page](../docs/design/repository.md#speed) has the results: five times as fast, and 2.1 times. The steps, each a single run on three shared cores:
+
+| A million files of 2 kB | First | Later | `rclone sync` at the time |
+|---|--:|--:|--:|
+| The seal's scan and hasher as they were | 71 s | 117 s | 38 s |
+| One `fstatat` for each file, on all cores; bare descriptors; no notes; the listing weighed as it is written | | 17 s | |
+| With the memo of hashes | 26 to 32 s | 10 to 12 s | 20 s |
+| No heap limit, and the second scan beside the planning | 35 s | 5.5 s | 11.5 s |
+
+The machine's load differed from row to row, as the last column shows, and the first row ran beside a compiler. The steps within a row were not timed apart.
+
+- **The memo.** rclone reads no file, and a publish must notice a change that keeps size and mtime. A change time does, unless a mapping is open for writing.
+  A read lease shows that none is, and costs the first publish 7 s of processor time. Without the memo the last build took 11 s, in one run, so the goal is missed on tmpfs, overlays and NFS.
+- **The heap limit** that keeps a node small had the collector take 28% of a publish, since it follows a growing heap late. Lifting it costs up to 400 MB.
+- **Large files to S3 miss the goal,** by a quarter, in a trial of only 200 MB. The cause was not looked for. All hashing comes before any upload, which may be it.
+
+## What a second tester found
+
+A model tester found four faults in the first build. A damaged object was shared by every later release, with no way to mend it, so `--rehash` now reads objects back. One publish under
+umask 077 shut a web server out, so new files take the pointer's mode. A pointer that was put back from a backup named a deleted list, so the manual has a way to restore it.
+And a private file is readable in a repository whose folder is open. That is only warned of, as a web server must be able to read every object.
 
 ## For the next steps
 

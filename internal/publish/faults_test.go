@@ -14,6 +14,9 @@ import (
 	"mete/internal/testsize"
 )
 
+// stride is the distance between the steps at which a command is stopped. The full size takes every step.
+var stride = testsize.Pick(3, 1)
+
 // interruptible has each command, with the listed releases before and after it.
 var interruptible = []struct {
 	word          string
@@ -58,7 +61,7 @@ func TestKillsAndPowerCutsAtEveryStepInAFolder(t *testing.T) {
 			t.Parallel()
 			start := memfs.New()
 			cast := newCast(t, folderOn(t, start), c.empty)
-			for ops, stopped := 0, true; stopped; ops++ {
+			for ops, stopped := 0, true; stopped; ops += stride {
 				for seed := range testsize.Pick(2, 6) {
 					fsys, rng := start.Clone(), rand.New(rand.NewPCG(uint64(ops), uint64(seed)))
 					fsys.CrashAfter(ops)
@@ -83,9 +86,10 @@ func TestFailuresAtEveryCallToABucket(t *testing.T) {
 	for _, c := range interruptible {
 		for _, fault := range []string{"killed", "refused once", "answer lost"} {
 			t.Run(fmt.Sprint(c.word, " ", c.empty, " ", fault), func(t *testing.T) {
+				t.Parallel()
 				start := newMemory()
 				cast := newCast(t, start, c.empty)
-				for failAt, reached := int64(1), true; reached; failAt++ {
+				for failAt, reached := int64(1), true; reached; failAt += int64(stride) {
 					cast.store = start.clone()
 					var calls atomic.Int64
 					var err error
