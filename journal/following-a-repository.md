@@ -28,6 +28,8 @@ do not stop root or a `chmod`, so under `--prepare` nothing is linked. Both cost
 
 **The mark is negative.** A version is marked from before its folder appears until it has passed. So versions from before the flag need no conversion, and `mete run` can see the mark as any user.
 
+**Local files are carried twice.** A model tester found that files made during a roll-out, after the first carry, were pruned with the old version. The switch now carries whatever has changed since.
+
 **Left to do.**
 
 - A follower cannot yet take a part of a release from a fleet that has the whole, since its choice of files is part of the job's ID.

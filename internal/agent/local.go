@@ -46,6 +46,54 @@ func (a *agent) localFiles(v version) (root string, names []string, err error) {
 // carryLocal copies the local files of one version into another. It leaves out those whose
 // path the new release has, or uses for something else, and those in a folder that the new release has dropped.
 func (a *agent) carryLocal(from, to version) error {
+	if a.Local == nil {
+		return nil
+	} else if err := carriedNote.Write(a.versions.path(to), nil); err != nil {
+		return err
+	}
+	return a.copyLocal(from, to, func(string, string) bool { return true })
+}
+
+// carriedNote is written as the local files are first carried into a version, and removed when Current first comes to it.
+var carriedNote = state.Bytes("note-carried")
+
+// catchUpLocal carries the local files that have been made or changed since carryLocal. A node may wait for days
+// between the two, in a roll-out. A file that --prepare has written is for the new data, and so stays.
+func (a *agent) catchUpLocal(from, to version) error {
+	since, err := carriedNote.Written(a.versions.path(to))
+	if disk.Missing(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	copied := false
+	err = a.copyLocal(from, to, func(source, target string) bool {
+		was, _ := disk.OS.Stat(source)
+		is, absent := disk.OS.Stat(target)
+		wanted := was.Changed >= since && (absent != nil || is.Modified <= since)
+		copied = copied || wanted
+		return wanted
+	})
+	if err == nil && copied {
+		err = a.saveLocal(to)
+	}
+	if err != nil {
+		return err
+	}
+	return carriedNote.Remove(a.versions.path(to))
+}
+
+// saveLocal makes durable whatever a version holds beside its release.
+func (a *agent) saveLocal(v version) error {
+	made, err := a.hook.survey(v)
+	if err != nil {
+		return err
+	}
+	return a.hook.save(made)
+}
+
+// copyLocal is carryLocal for the files that are wanted, by their paths in the two versions.
+func (a *agent) copyLocal(from, to version, wanted func(source, target string) bool) error {
 	if from == to || !a.versions.leadsTo(from) {
 		return nil
 	}
@@ -76,7 +124,9 @@ func (a *agent) carryLocal(from, to version) error {
 	}
 	fsys, temp := state.Fenced(now.root), localCopy.In(state.Dir(now.root))
 	for _, name := range slices.DeleteFunc(names, taken) {
-		if err := copyEntry(fsys, was.root+name, now.root+name, temp); err != nil && !gone(was.root+name) { // a job may remove its files at any time
+		if !wanted(was.root+name, now.root+name) {
+			continue
+		} else if err := copyEntry(fsys, was.root+name, now.root+name, temp); err != nil && !gone(was.root+name) { // a job may remove its files at any time
 			return err
 		}
 	}

@@ -119,11 +119,7 @@ func (t *target) prepare(ctx context.Context, v version) error {
 			return r
 		}
 	}
-	made, err := t.hook.survey(v)
-	if err == nil {
-		err = t.hook.save(made)
-	}
-	if err != nil {
+	if err := t.saveLocal(v); err != nil {
 		return err
 	}
 	return t.versions.setPrepared(v, true)

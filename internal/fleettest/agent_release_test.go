@@ -417,3 +417,29 @@ func TestANodeThatLagsNeitherStartsNorHidesARequestForAKeptRelease(t *testing.T)
 		followers[1].Get("--release", "A").AwaitExit(0)
 	})
 }
+
+func TestLocalFilesThatChangeDuringARolloutAreCarriedAtTheSwitch(t *testing.T) {
+	runReleases(t, 1, []string{"--keep", "1", "--local", "*.idx"}, func(r releaser) {
+		p := r.Peers[0]
+		write := func(name, text string) {
+			r.keeper(p).awaitDiskTick()
+			r.WriteFile("out/p0/releases/"+name, []byte(text))
+		}
+		write("A/changed.idx", "old")
+		write("A/rebuilt.idx", "old")
+		r.publish("B", "B", "--no-switch")
+		r.point("B", "--to", "nobody")
+		r.expectKept(p, "A", "B")
+		write("B/rebuilt.idx", "for B")
+		for _, name := range []string{"changed.idx", "made.idx", "rebuilt.idx"} {
+			write("A/"+name, "new")
+		}
+		r.point("B")
+		r.expectKept(p, "B")
+		for name, want := range map[string]string{"changed.idx": "new", "made.idx": "new", "rebuilt.idx": "for B"} {
+			if text, _ := os.ReadFile(filepath.Join(p.Out, "current", name)); string(text) != want {
+				r.Errorf("%s holds %q", name, text)
+			}
+		}
+	})
+}
