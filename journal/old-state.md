@@ -55,3 +55,20 @@ That message is not ours to word. A later format will use another name in that f
 
 `verify`, `status` and `plan` read an old state without the lock, and so cannot convert it. The decoders of an old job's head, of old receipts and of two notes therefore stay beside the
 current ones, in `depot`, `store/upgrade.go` and `intact`. Old permissions and rollbacks need the live disk, and are read in `store/withheld.go`, `agent/access.go` and `agent/upgrade.go`.
+
+## The outside checks after the redesign
+
+The 97 checks of old bugs were run twice on three busy cores, just before and just after the log of facts landed. None needed porting: those that know state files, or lay Go tests over a package, ran as they were.
+
+| Check | Result |
+|---|---|
+| 92 of them, with the two that step back to d013375 | Hold |
+| late-seal-deletes-copy | Held in the first run. In the second it showed, with "the late peer is not done", and that was not traced |
+| quorum-reads-many-shares | Shows, as on a45b5564 |
+| The two that need Slurm | Could not be run, as `slurmd` found no cgroup file system |
+| disk-damage-is-published | Could not tell, since it may open a log before the shell has made it. A copy has the line below |
+
+```diff
++: > events1
+ for peer in 1:mnt/copy 2:copy2 3:copy3; do
+```
