@@ -4,7 +4,7 @@ A test or an outside check may be replaced only by one as strict, and someone wh
 A model read the diff of every test, scenario, simulator rule and outside check that was changed or deleted since a45b5564, beside its author's stated reason.
 It also listed the test functions and planted bugs that no longer exist, and looked for each one's heir. These verdicts are model-labelled, and come from reading, not from running mutants.
 
-**The last commit read is 1434844f.** The reader's own changes, to the tests of the cloud stores, were read by a third model, which found none looser than in a45b5564.
+**The last commit read is 13bff386.** The reader's own changes, to the tests of the cloud stores, were read by a third model, which found none looser than in a45b5564.
 
 ## Sound
 | Change | Why it asks for no less |
@@ -22,6 +22,7 @@ It also listed the test functions and planted bugs that no longer exist, and loo
 | An unknown name that gets 502, and a marker that is a link to nothing | Not mended. The expected failures became tests of the refusal and its way on, and the manual states both as limits |
 | The tests of `replica`, ported to the log of facts | Their helpers now drive the depot, where they wrote marks by hand. Rows that changed follow from deliberate rules: a rotten piece is no longer recorded, and a guest's repairs have their own facts. The table of `job.Covers` has heirs in `facts` and `replica` |
 | The crash test of the conversion takes 2 seeds by default, where it took 4 | CI runs it at full size, with 8 |
+| The fault tests of `publish` stop at every third step by default | CI runs them at full size, which takes every step |
 
 ## Asked for less, and restored
 The reader found three gaps in the port of `replica`'s tests, and the author closed each before it landed.
