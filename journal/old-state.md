@@ -63,10 +63,10 @@ The 97 checks of old bugs were run twice on three busy cores, just before and ju
 | Check | Result |
 |---|---|
 | 92 of them, with the two that step back to d013375 | Hold |
-| late-seal-deletes-copy | Held in the first run. In the second it showed, with "the late peer is not done", and that was not traced |
+| late-seal-deletes-copy | Held in the first run. In the second it showed, with "the late peer is not done". That was not traced, and 17 more runs of that night held |
 | quorum-reads-many-shares | Shows, as on a45b5564 |
 | The two that need Slurm | Could not be run, as `slurmd` found no cgroup file system |
-| disk-damage-is-published | Could not tell, since it may open a log before the shell has made it. A copy has the line below |
+| disk-damage-is-published | Could not tell, since it may open a log before the shell has made it. A copy with the line below holds |
 
 ```diff
 +: > events1
