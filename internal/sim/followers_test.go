@@ -92,11 +92,14 @@ func TestALoneMemberFeedsFollowers(t *testing.T) {
 func TestHostileFollowersChangeNoMembersBytesOrBill(t *testing.T) {
 	t.Parallel()
 	trustedOrNot(t, amongLiars, func(t *testing.T, rule job.Rule, trusted bool) {
-		c := followed(rule, 6, 20, trusted)
-		quiet := nobodyStranded(t, c)
-		c.Rogues, c.Tactics = c.followers()[4:], adversary.Tactics
-		if r := nobodyStranded(t, c); r.Copies() > 1.05*quiet.Copies() {
-			t.Errorf("the members read %.2f copies among hostile followers, and %.2f among honest ones", r.Copies(), quiet.Copies())
+		for night := range uint64(4) { // On some nights no forgery reaches a member before the true piece does.
+			c := followed(rule, 6, 20, trusted)
+			c.Seed += night
+			quiet := nobodyStranded(t, c)
+			c.Rogues, c.Tactics = c.followers()[4:], adversary.Tactics
+			if r := nobodyStranded(t, c); r.Copies() > 1.05*quiet.Copies() {
+				t.Errorf("seed %d: the members read %.2f copies among hostile followers, and %.2f among honest ones", c.Seed, r.Copies(), quiet.Copies())
+			}
 		}
 	})
 }
