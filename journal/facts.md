@@ -45,6 +45,11 @@ version that the seal names. That is wrong only if the vault served another vers
 
 **Quarantine stayed,** though the plan was to delete it. Without it, a vault that withdraws its hash makes a peer buy saved pieces again. It is now one verdict of the judge.
 
+**Of 2,000 more seeds, 1,999 passed.** In 10660 a peer reads under a seal that was made without the vault, finishes a job with no seal, runs that again, and then moves to the direct rule under such a seal.
+It buys the first run's reads again, since the second job's publish dropped the facts about other versions. The test's model forgets those reads too, but takes them up again in the rerun.
+
+**Seed 2331 failed in about one run of three.** A spot check was called off while its request was out, and its answer was thrown away, though the vault had billed it. Such an answer is now kept.
+
 ## What the review found
 
 A second engineer tried to make the judge trust too much, with a seeded test in which one member's reads are damaged. It gave a wrong copy on 23 of 300 sequences, 8 of which the last release fails too.
