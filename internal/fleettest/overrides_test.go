@@ -75,6 +75,27 @@ func TestARunningAgentRecordsAChmodAndClosesItsOtherVersions(t *testing.T) {
 	})
 }
 
+// The versions that release a45b5564 made have no grants either.
+func TestARuleClosesAKeptVersionThatHasNoGrants(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.release("B")
+		folders, _ := k.kept()
+		k.again(func() {
+			k.Must(os.Remove(state.Granted.In(state.Dir(folders[0]))))
+			k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o400))
+			k.Must(os.Chmod(k.link(), 0o700))
+		})
+		for name, want := range map[string]fs.FileMode{"db": 0o400, "": 0o700} {
+			if !Until(func() bool {
+				info, err := os.Stat(filepath.Join(folders[0], name))
+				return err == nil && info.Mode().Perm() == want
+			}) {
+				k.Errorf("%q stays open in the older version", name)
+			}
+		}
+	})
+}
+
 func TestARollbackClosesAHooksFileWhereTheOperatorHad(t *testing.T) {
 	runKeeper(t, nil, func(k keeper) {
 		index := filepath.Join(k.link(), "index")

@@ -118,6 +118,9 @@ func TestALinkedFileTakesTheAccessOfOneThatHasReplacedItSince(t *testing.T) {
 		closed.Perm = 0o600
 		must(t, at.fs.Link(path, at.out+".backup")) // so that the staged file still has two names
 		must(t, errors.Join(disk.WriteFile(at.fs, path, j.data(0)), at.fs.SetAccess(path, closed)))
+		if at.fs == disk.OS { // An agent may record the new file first. Then only its inode tells it from the staged one.
+			must(t, store.Refit(at.out, store.Policy{}))
+		}
 		must(t, s.Publish())
 		equal(t, "mode", at.stat("a/same").Perm, fs.FileMode(0o600))
 	})
