@@ -63,7 +63,8 @@ A second engineer tried to make the judge trust too much, with a seeded test in 
 | A retraction in the second file was missed if that was the shorter. | Both are read unless their sizes agree. |
 
 **Still open.** Facts are held to the bytes just after the publish. If the peer is killed in between, and its next run is another job, the first find can still happen.
-The mend is to do it before the publish, or to have the next import finish it.
+Doing that before the publish would only move the gap, since a job that is stopped earlier has displaced nothing either. The mend is to retract a fact when its bytes are mended,
+or to have an import prefer the bytes that a seal or a hash has proved.
 
 ## What is left: one staging folder
 

@@ -15,7 +15,7 @@ publishing, repairs, rollbacks and edits of the file all call it. Whatever diffe
 | Compare with the receipt | Several goroutines rewrite the receipt, and an agent's watcher would be one more. A lost update there can delete a user's file | A table of its own, `granted`. The receipt's format is unchanged |
 | Consult no timestamp | Two tests of promised behaviour need one, both for the top alone: a `chmod` that changes no bit must stand, and shutting a bad version just after a rollback must not shut the good one | Those two uses stay. The birth times, the ordering of two versions' changes and the allowance for pruning are gone |
 | Record every `chmod` | One that changes no bit [leaves the same inode as a backup does](bug-idle-chmod-goes-unseen.md) | The operator writes the line |
-| The change removes 600 lines | A text format, access lists as text, and folding a recursive command into a rule are all new | It adds about 1,000. The gain is one rule and a record that the operator can read |
+| The change removes 600 lines | A text format, access lists as text, and folding a recursive command into a rule are all new | Its first commit adds 1,539 lines outside tests. The gain is one rule and a record that the operator can read |
 
 ## Choices
 
@@ -51,3 +51,9 @@ A rerun costs more because it now reads every file's access list.
 `planAccess`, `apply` and `commit` need only a tree on the stage, and the lock of the overrides around all three. A staged file that is the last copy's own inode
 keeps its grant. A *new* name takes its base from the staged inode, so a reused staging folder must not offer an old inode under a name that the last copy lacks
 unless its access is that of a new file.
+
+## Kept versions after an upgrade
+
+A model tester ran `chmod` under release a45b5564 and then upgraded. The rules were imported, but the agent's other versions stayed open, because they had
+no grants and the agent passed over every entry with none. Such an entry is now narrowed from the access that it has, as a hook's file is, and stays
+unrecorded. The test is `TestARuleClosesAKeptVersionThatHasNoGrants`.
