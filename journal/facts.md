@@ -62,7 +62,8 @@ A second engineer tried to make the judge trust too much, with a seeded test in 
 | A refutation spared the quorums that the job had imported from an unfinished one. | It covers those of every unfinished job. |
 | A retraction in the second file was missed if that was the shorter. | Both are read unless their sizes agree. |
 
-**Still open.** Facts are held to the bytes just after the publish. If the peer is killed in between, and its next run is another job, the first find can still happen.
+**A lead that did not reproduce.** Facts are held to the bytes just after the publish. If the peer is killed in between, and its next run is another job, the first find might still happen.
+`TestAMendOutlastsAStopBeforeTheSwitch` plays that with a hash and with a seal, and with a stop before the publish too, and all four copies are exact. That is no proof for other orders of runs.
 Doing that before the publish would only move the gap, since a job that is stopped earlier has displaced nothing either. The mend is to retract a fact when its bytes are mended,
 or to have an import prefer the bytes that a seal or a hash has proved.
 

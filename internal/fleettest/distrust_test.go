@@ -77,6 +77,53 @@ func TestAMendedCopyDoesNotGoBackToAKeptVersionsDamage(t *testing.T) {
 	}
 }
 
+// As above, but the agent is stopped after it has mended the damage: while another file's
+// reads are still out, or once it has published the copy and has yet to compact its log of facts.
+func TestAMendOutlastsAStopBeforeTheSwitch(t *testing.T) {
+	t.Parallel()
+	for name, mend := range map[string]proof{"a hash": hashes, "a seal": vaultsSeal} {
+		for _, published := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, published: %t", name, published), func(t *testing.T) {
+				Run(t, 1, func(f *Fleet) {
+					var damage Flipper
+					p := f.Peers[0]
+					f.Vault.Put("a", Chunks(100, "a"))
+					f.Vault.Intercept(damage.Serve)
+					damage.Always("/a", 5)
+					p.Agent("--settle", "0s").Await(switchedEvent)
+					p.Stop()
+					damage.Set(nil)
+					f.Vault.Put("z", Chunks(400, "z"))
+					flags := append(proofFlags(f, mend), "--settle", "0s")
+					p.Agent(append(flags, "--max-reads", "300")...).Await(`"event":"waiting"`)
+					p.Stop()
+					if published {
+						logs, err := filepath.Glob(filepath.Join(p.Out, "versions", ".0002*", string(state.Facts)+"*"))
+						if f.Must(err); len(logs) != 2 {
+							f.Fatalf("the logs are %q", logs)
+						}
+						uncompacted := map[string][]byte{}
+						for _, path := range logs {
+							uncompacted[path], err = os.ReadFile(path)
+							f.Must(err)
+						}
+						p.Agent(flags...).Await(switchedEvent)
+						p.Stop()
+						for path, log := range uncompacted {
+							f.Must(os.WriteFile(path, log, 0o600))
+						}
+					}
+					f.Vault.Put("release", []byte("3"))
+					p.Agent("--settle", "0s").Await(switchedEvent)
+					if p.Stop(); !p.hasExactCopy("current") {
+						f.Error("the copy has the first version's damage again")
+					}
+				})
+			})
+		}
+	}
+}
+
 // A flag that gives the file another name must not hide from later runs that the file has failed its hash.
 func TestAFailedHashCountsUnderEveryNameOfTheFile(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
@@ -359,4 +360,23 @@ func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
 	}
+}
+
+// In this sequence a peer reads under a seal that was made without the vault, finishes twice with no seal, and then moves to the direct rule.
+func TestOwnReadsUnderAnOfflineSealOutlastAJobWithNone(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		var broken error
+		s := newSequence(f, 10660)
+		f.Vault.Config.OnRead = func(peer, file string, nth int64) {
+			s.served(peer, file, nth)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if len(s.again) > 0 {
+				broken = fmt.Errorf("bought again: %v", s.again)
+				clear(s.again)
+			}
+		}
+		s.play()
+		knownbug.Expect(f.T, "offline-seals-reads-are-rebought", broken)
+	})
 }
