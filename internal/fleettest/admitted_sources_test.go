@@ -67,6 +67,8 @@ func TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads(t *testing.T) {
 		var broken error
 		if s.sent.Load() > 0 {
 			broken = errors.New("it reads its unchanged file again")
+		} else if p.Count(DoneEvent) == 0 { // Its own earlier reads happen to be all that it may read.
+			broken = errors.New("it waits to fetch again what its peer had read")
 		}
 		knownbug.Expect(f.T, "united-copy-is-rebought", broken)
 	})
