@@ -35,3 +35,9 @@ do not stop root or a `chmod`, so under `--prepare` nothing is linked. Both cost
 - A follower cannot yet take a part of a release from a fleet that has the whole, since its choice of files is part of the job's ID.
 - A kept release is not served if its folder cannot host the present job as it stands, as after a change of `--rule`.
 - A change of times alone at a plain source is still set in the version in use at the next start, even if a job holds it.
+
+## Local files that are deleted during a roll-out
+
+A model tester deleted a local file after the next version had been prepared, and the file came back at the switch. We built a mend that removed each carried file
+that the version in use no longer had, and undid it. A second reader found two ways in which it would delete the only copy: a rollback in between to a version that never had the file,
+and a `--prepare` command that moves the file over. A file that comes back costs less than one that is lost.

@@ -48,17 +48,13 @@ func (a *agent) localFiles(v version) (root string, names []string, err error) {
 func (a *agent) carryLocal(from, to version) error {
 	if a.Local == nil {
 		return nil
-	}
-	_, names, err := a.localFiles(from)
-	if err != nil {
-		return err
-	} else if err := carriedNote.Write(a.versions.path(to), []byte(strings.Join(names, "\x00"))); err != nil {
+	} else if err := carriedNote.Write(a.versions.path(to), nil); err != nil {
 		return err
 	}
 	return a.copyLocal(from, to, func(string, string) bool { return true })
 }
 
-// carriedNote names the local files as they are first carried into a version, and is removed when Current first comes to it.
+// carriedNote is written as the local files are first carried into a version, and removed when Current first comes to it.
 var carriedNote = state.Bytes("note-carried")
 
 // catchUpLocal carries the local files that have been made or changed since carryLocal. A node may wait for days
@@ -78,9 +74,6 @@ func (a *agent) catchUpLocal(from, to version) error {
 		copied = copied || wanted
 		return wanted
 	})
-	if err == nil {
-		err = a.dropDeletedLocal(from, to, since)
-	}
 	if err == nil && copied {
 		err = a.saveLocal(to)
 	}
@@ -88,33 +81,6 @@ func (a *agent) catchUpLocal(from, to version) error {
 		return err
 	}
 	return carriedNote.Remove(a.versions.path(to))
-}
-
-// dropDeletedLocal removes the carried files that have since been deleted from the version in use, unless --prepare has written them.
-func (a *agent) dropDeletedLocal(from, to version, since int64) error {
-	if from == to || !a.versions.leadsTo(from) || gone(a.versions.path(from)) {
-		return nil
-	}
-	note, err := carriedNote.Read(a.versions.path(to))
-	if err != nil {
-		return err
-	}
-	carried := map[string]bool{}
-	for name := range strings.SplitSeq(string(note), "\x00") {
-		carried[name] = true
-	}
-	inUse, err1 := state.Locate(a.versions.path(from))
-	root, names, err2 := a.localFiles(to)
-	err = cmp.Or(err1, err2)
-	for i := 0; i < len(names) && err == nil; i++ {
-		path, fsys := root+names[i], state.Fenced(root)
-		if is, absent := fsys.Stat(path); carried[names[i]] && absent == nil && is.Modified <= since && gone(inUse+names[i]) {
-			restore := fsys.Unprotect(filepath.Dir(path))
-			err = fsys.Remove(path)
-			restore()
-		}
-	}
-	return err
 }
 
 // saveLocal makes durable whatever a version holds beside its release.

@@ -427,22 +427,16 @@ func TestLocalFilesThatChangeDuringARolloutAreCarriedAtTheSwitch(t *testing.T) {
 		}
 		write("A/changed.idx", "old")
 		write("A/rebuilt.idx", "old")
-		write("A/deleted.idx", "old")
-		write("A/remade.idx", "old")
 		r.publish("B", "B", "--no-switch")
 		r.point("B", "--to", "nobody")
 		r.expectKept(p, "A", "B")
 		write("B/rebuilt.idx", "for B")
-		write("B/remade.idx", "for B")
-		for _, name := range []string{"deleted.idx", "remade.idx"} {
-			r.Must(os.Remove(filepath.Join(p.Out, "releases/A", name)))
-		}
 		for _, name := range []string{"changed.idx", "made.idx", "rebuilt.idx"} {
 			write("A/"+name, "new")
 		}
 		r.point("B")
 		r.expectKept(p, "B")
-		for name, want := range map[string]string{"changed.idx": "new", "made.idx": "new", "rebuilt.idx": "for B", "remade.idx": "for B", "deleted.idx": ""} {
+		for name, want := range map[string]string{"changed.idx": "new", "made.idx": "new", "rebuilt.idx": "for B"} {
 			if text, _ := os.ReadFile(filepath.Join(p.Out, "current", name)); string(text) != want {
 				r.Errorf("%s holds %q", name, text)
 			}

@@ -97,6 +97,13 @@ func TestAMendOutlastsAStopBeforeTheSwitch(t *testing.T) {
 					flags := append(proofFlags(f, mend), "--settle", "0s")
 					p.Agent(append(flags, "--max-reads", "300")...).Await(`"event":"waiting"`)
 					p.Stop()
+					staged, _ := filepath.Glob(filepath.Join(p.Out, "versions", ".0002*", "*", "a"))
+					if !slices.ContainsFunc(staged, func(path string) bool {
+						data, _ := os.ReadFile(path)
+						return slices.Equal(data, Chunks(100, "a"))
+					}) {
+						f.Fatalf("the damage is not mended in %q, so the test would show nothing", staged)
+					}
 					if published {
 						logs, err := filepath.Glob(filepath.Join(p.Out, "versions", ".0002*", string(state.Facts)+"*"))
 						if f.Must(err); len(logs) != 2 {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	"mete/internal/knownbug"
 	"mete/internal/state"
 )
@@ -92,6 +93,29 @@ func TestARuleClosesAKeptVersionThatHasNoGrants(t *testing.T) {
 			}) {
 				k.Errorf("%q stays open in the older version", name)
 			}
+		}
+	})
+}
+
+func TestARuleLetsNobodyNewIntoAKeptVersionThatHasNoGrants(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to any group")
+	}
+	runKeeper(t, nil, func(k keeper) {
+		k.release("B")
+		folders, _ := k.kept()
+		old := filepath.Join(folders[0], "db")
+		k.again(func() {
+			k.Must(os.Remove(state.Granted.In(state.Dir(folders[0]))))
+			for _, path := range []string{old, filepath.Join(k.link(), "db")} {
+				k.Must(os.Chmod(path, 0o640))
+			}
+			k.Must(os.Chown(filepath.Join(k.link(), "db"), -1, 4321))
+		})
+		time.Sleep(2 * time.Minute) // of the virtual clock, for the agent's next look at every file
+		info, err := disk.OS.Stat(old)
+		if k.Must(err); info.Group == 4321 && info.Perm&0o040 != 0 {
+			k.Errorf("the new group may read the older version: %+v", info)
 		}
 	})
 }

@@ -257,10 +257,7 @@ func (c *standing) closeLikewise(out string) error {
 			return g, c.closeUnrecorded(fsys, idle, name)
 		}
 		due := g.due(name, c.rules.Rules)
-		closed := func(a disk.Access) disk.Access {
-			a.Owner, a.Perm = due.Owner, a.Perm&(due.Perm|^fs.ModePerm)
-			return narrowed(a, due)
-		}
+		closed := func(a disk.Access) disk.Access { return closedTo(a, due) }
 		if g.has(due) || closed(g.Left) == g.Left {
 			return g, nil
 		}
@@ -283,6 +280,12 @@ func (c *standing) closeLikewise(out string) error {
 	return cmp.Or(err, idle.save())
 }
 
+// closedTo returns an idle copy's access without whatever due does not allow. It lets in no new group or user.
+func closedTo(a, due disk.Access) disk.Access {
+	a.Owner, a.Perm = due.Owner, a.Perm&(due.Perm|^fs.ModePerm)
+	return narrowed(a, due)
+}
+
 // closeUnrecorded narrows an entry of an idle copy whose access is not on record, as in a version that an earlier release made.
 // The entry stays unrecorded, so that Admit still finds whatever the operator has closed there.
 func (c *standing) closeUnrecorded(fsys disk.FS, idle *standing, name string) error {
@@ -291,17 +294,10 @@ func (c *standing) closeUnrecorded(fsys disk.FS, idle *standing, name string) er
 		return unlessDenied(err)
 	}
 	g := grant{Folder: info.Type.IsDir(), Base: have, ID: info.ID, Left: have}
-	if closed := c.narrowToRules(name, g); closed != have {
+	if closed := closedTo(have, c.rules.Apply(g.entry(name))); closed != have {
 		_, err = idle.change(fsys, name, g, closed, false)
 	}
 	return unlessDenied(err)
-}
-
-// narrowToRules returns what the overrides allow of the access that an entry has now.
-func (c *standing) narrowToRules(name string, g grant) disk.Access {
-	closed := c.rules.Apply(g.entry(name)) // The rules' group counts, or a new group would be shut out.
-	closed.Perm &= g.Left.Perm
-	return closed
 }
 
 // closeAdded narrows what is in the copy but is not mete's, such as a hook's index, to the overrides and to its namesake in another folder.
@@ -315,7 +311,8 @@ func (c *standing) closeAdded(other string) error {
 			return nil
 		}
 		g := grant{Folder: info.Type.IsDir(), Base: have, ID: info.ID, Left: have}
-		closed := c.narrowToRules(name, g)
+		closed := c.rules.Apply(g.entry(name)) // whose group counts, or the new one would be shut out of the index
+		closed.Perm &= have.Perm
 		if namesake, a, found, _ := accessAt(fsys, other, name); found {
 			closed = narrowed(closed, a.Succeeding(namesake.Type.IsDir(), g.Folder))
 		}
