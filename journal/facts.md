@@ -77,3 +77,9 @@ So `replica`, `depot`, `store` and `facts` have about 17,000 lines, where the fi
 3. Move the count of reads, the seal's table and the farewells (`replica/jobs.go`) to notes of their own. `resolve/lastsync.go` is the other reader of the archive.
 4. Delete `store.Archive`, `Spared`, the heirs of `Compact`, `replica/{outgoing,reclaim,supersede}.go` and `trim`.
 5. Let a job run at any finished folder whose facts uphold it, with a journal of its own. That ends the second copy, the guest's notes and the agent's standbys.
+
+## An untraced failure
+
+`TestUnchangedFilesCostNothing/crash` failed once, under the race detector on a busy machine. One peer reused every unchanged byte, but hashed a file of 300 kB again.
+That costs time, and no read or wrong byte. It did not recur in 176 runs. In 120 of those, logging showed no piece with a new root, no stamp that had moved and no record that was
+too young to trust. The disk's coarse clock lagged by at most 5 ms, against the 20 ms that `intact` allows. A false alarm of the last pass's tripwire has not been ruled out.

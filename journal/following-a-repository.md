@@ -41,3 +41,8 @@ do not stop root or a `chmod`, so under `--prepare` nothing is linked. Both cost
 A model tester deleted a local file after the next version had been prepared, and the file came back at the switch. We built a mend that removed each carried file
 that the version in use no longer had, and undid it. A second reader found two ways in which it would delete the only copy: a rollback in between to a version that never had the file,
 and a `--prepare` command that moves the file over. A file that comes back costs less than one that is lost.
+
+## A `--prepare` that cleans up after the agent's death
+
+`TestAPrepareThatWasCutShortEndsBeforeItRunsAgain` failed once. The command's output is a pipe to the agent, so after a kill any line that it printed
+ended it with `SIGPIPE`, before its trap had run. The guard now holds the pipe open. The test's trap prints a line, which made it fail in four runs of four before the mend.

@@ -50,7 +50,7 @@ func TestPrepareRunsBeforeTheSwitchAndCanRejectAVersion(t *testing.T) {
 }
 
 func TestAPrepareThatWasCutShortEndsBeforeItRunsAgain(t *testing.T) {
-	k := newKeeper(t, "--prepare", `printf '(' >> runs; trap 'printf ")" >> runs; exit 1' TERM
+	k := newKeeper(t, "--prepare", `printf '(' >> runs; trap 'echo stopping; printf ")" >> runs; exit 1' TERM
 		if mkdir first; then echo begun; while [ -e hosts ]; do sleep 0.05; done; fi 2>&1; printf ')' >> runs`)
 	p := k.agent()
 	p.await(t, "begun\n", 1)

@@ -139,12 +139,12 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 	} else if target, err := filepath.EvalSymlinks(t.versions.link()); err == nil {
 		previousPath = target
 	}
-	output, lastLine, err := copyOutput(os.Stderr)
+	outputReader, output, lastLine, err := copyOutput(os.Stderr)
 	if err != nil {
 		return "", err
 	}
 	t.Log.Info("running --prepare", "version", v)
-	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output,
+	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output, outputReader: outputReader,
 		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
 	said := lastLine()
 	switch {
@@ -160,11 +160,10 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 	return "", nil
 }
 
-// copyOutput returns a pipe whose text goes on to a writer. lastLine closes the pipe, and returns the last line that was not blank.
-func copyOutput(to io.Writer) (pipe *os.File, lastLine func() string, err error) {
-	from, pipe, err := os.Pipe()
-	if err != nil {
-		return nil, nil, err
+// copyOutput returns both ends of a pipe whose text goes on to a writer. lastLine closes the pipe, and returns the last line that was not blank.
+func copyOutput(to io.Writer) (from, pipe *os.File, lastLine func() string, err error) {
+	if from, pipe, err = os.Pipe(); err != nil {
+		return nil, nil, nil, err
 	}
 	var last atomic.Pointer[string]
 	ended := make(chan struct{})
@@ -182,7 +181,7 @@ func copyOutput(to io.Writer) (pipe *os.File, lastLine func() string, err error)
 			}
 		}
 	}()
-	return pipe, func() string {
+	return from, pipe, func() string {
 		pipe.Close()
 		select {
 		case <-ended:
