@@ -161,15 +161,15 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 }
 
 // copyOutput returns both ends of a pipe whose text goes on to a writer. lastLine closes the pipe, and returns the last line that was not blank.
-func copyOutput(to io.Writer) (from, pipe *os.File, lastLine func() string, err error) {
-	if from, pipe, err = os.Pipe(); err != nil {
+func copyOutput(to io.Writer) (reader, writer *os.File, lastLine func() string, err error) {
+	from, pipe, err := os.Pipe()
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	var last atomic.Pointer[string]
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		defer from.Close()
 		const longest = 256 // as status shows it
 		lines := bufio.NewReaderSize(from, longest)
 		for atStart, err := true, error(nil); err == nil || err == bufio.ErrBufferFull; atStart = err == nil {
@@ -183,6 +183,10 @@ func copyOutput(to io.Writer) (from, pipe *os.File, lastLine func() string, err 
 	}()
 	return from, pipe, func() string {
 		pipe.Close()
+		go func() { // The caller has finished with the reader by now.
+			<-ended
+			from.Close()
+		}()
 		select {
 		case <-ended:
 		case <-time.After(time.Second): // the command has left a job running, which has the pipe too
