@@ -13,3 +13,7 @@
 **Left.** Such nights are [still slow](bug-long-links-delay-blame.md). Visits that run out of time are made one at a time, and it takes 32 of them to double the limit within a circle.
 
 **Test.** `TestOwnReadsDoNotKeepVisitsTooShortForLongLinks` is that night written out, with its limit as it was.
+
+**It came back with `mete/10`.** The new protocol gives the night another job ID and greeting, and so another course, and one peer passed the same limit. The mend is to the cause that was left above.
+Once more visits in a row have run out of time than there may be faulty peers, an honest host needs more time, so the limit now doubles then: after 14 visits in this fleet, and never fewer than 8 or more than 32.
+The test is unchanged. Doubling after half as many visits passed too, but liars alone could have set that off.
