@@ -43,3 +43,51 @@ The reader found three gaps in the port of `replica`'s tests, and the author clo
 | disk-damage-is-published | Adds `: > events1` before the peers start | Sound. Its reader could open that file before the shell had made it |
 | new-roster-undoes-rollback | `run.said("failed")` became `run.said("pinned")` | Sound. It only waits for the link to be noticed |
 | pruning-deletes-running-jobs-data | A second copy adds `--keep 1` | Stricter |
+
+## Test names that are gone since a45b5564
+
+Each of these was renamed, merged or deleted in the commit beside it. The table does not yet name each replacement, or show that it is as strict.
+
+| Test | Commit |
+|---|---|
+| `TestABackupThatIsRestoredInPlaceIsNoRollback` | 17602c6e Let jobs hold versions, and record where current was pointed |
+| `TestABookmarkOpensTheSameFiles` | 7c194366 Judge saved bytes by their facts |
+| `TestAChmodThatChangesNoBitStandsBelowTheTop` | 547b9f47 Record access, and stop inferring it |
+| `TestACopyCoversOnlyJobsThatAssumeAsMuch` | 7c194366 Judge saved bytes by their facts |
+| `TestACrashWhileALapsedMachineIsShutOutLosesNothing` | c2c68635 Have the next holder of a shared output work under new names |
+| `TestADeferredVersionIsOpenedOnlyForAFileThatNoNewerHas` | 7c194366 Judge saved bytes by their facts |
+| `TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces` | 2aa6d0bb Check a file by a digest that only its reads show |
+| `TestAFileFromALaggingMirrorIsRefused` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
+| `TestAFileIsNamedAsInEarlierReleases` | 2639ffb7 Let peers of different shapes share a job |
+| `TestAFileMayLeaveASealedTreeWhoseServerFailsOnUnknownNames` | aa3d66cc Accept more sound releases, and list the supported sources |
+| `TestAFileMayLeaveAServerThatSuggestsOtherNames` | aa3d66cc Accept more sound releases, and list the supported sources |
+| `TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames` | aa3d66cc Accept more sound releases, and list the supported sources |
+| `TestAFileThatMayNotBeReplacedStopsNoTakeover` | c2c68635 Have the next holder of a shared output work under new names |
+| `TestAForgeryThatWasImportedTwiceIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
+| `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
+| `TestAGuestThatFindsTooManyLiarsTellsItsHost` | 7c194366 Judge saved bytes by their facts |
+| `TestAJobThatAnEarlierReleaseRefutedIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
+| `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
+| `TestALateWriteMissesAFileThatThereIsNoRoomToCopy` | c2c68635 Have the next holder of a shared output work under new names |
+| `TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
+| `TestALinkToNothingMayBeTheMarker` | aa3d66cc Accept more sound releases, and list the supported sources |
+| `TestAMirrorLagsWhateverTheIndexesZone` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
+| `TestAMirrorMayBeFilledBeforeTheListedTree` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
+| `TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
+| `TestAPeerOfAnotherReleaseIsNamedAndStillServed` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
+| `TestAReadRoundBorrowedChunksStaysAReadInTheNextJob` | 7c194366 Judge saved bytes by their facts |
+| `TestARemnantOfAHashedFileDoesNotPassForReadTwice` | 7c194366 Judge saved bytes by their facts |
+| `TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned` | 17602c6e Let jobs hold versions, and record where current was pointed |
+| `TestAServerDoesNotTrustAnImagesTimes` | fa159909 Have the vault go by the bytes where times prove nothing |
+| `TestASingleFileMayHaveANamesakeAtTheTopOfItsList` | aa3d66cc Accept more sound releases, and list the supported sources |
+| `TestAVaultThatLeavesOutInodesGivesItsFormerETags` | fa159909 Have the vault go by the bytes where times prove nothing |
+| `TestAVaultVouchesForNoVersionThatHasNoChangeTime` | fa159909 Have the vault go by the bytes where times prove nothing |
+| `TestAnIndexEastOfUTCMayLeadToAMirrorThatKeepsNoTimes` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
+| `TestAnUnmarkedRemnantOfAnEarlierReleaseMakesNoOwnRead` | 7c194366 Judge saved bytes by their facts |
+| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` | 17602c6e Let jobs hold versions, and record where current was pointed |
+| `TestOnlyJobsOfTheSamePiecesAndTrustAreInterchangeable` | 7c194366 Judge saved bytes by their facts |
+| `TestOnlyTheNewestUnfinishedJobsStayOpen` | 7c194366 Judge saved bytes by their facts |
+| `TestOwnReadsOutlastAWrongGuessFromASealedJob` | 7c194366 Judge saved bytes by their facts |
+| `TestReadHashesAreTheSameInAFileAsInMemory` | 7c194366 Judge saved bytes by their facts |
+| `TestTakingOtherUsersKeepsADenial` | 547b9f47 Record access, and stop inferring it |
+| `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
