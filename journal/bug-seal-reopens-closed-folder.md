@@ -14,11 +14,15 @@
 folder's mode, at one `stat` each (`TestAFolderOfAPathThatIsClosedAfterSealingArrivesClosed` in internal/fleettest).
 A web server is sent only ranged reads under `--seal`, so for that, and for files, the seal's modes stand.
 
-**`mete vault` (narrowed, and open).** The first attempt sent every web server one HEAD, and ignored its failure. That closed the folder at every peer, but
+**`mete vault`.** The first attempt sent every web server one HEAD, and ignored its failure. That closed the folder at every peer, but
 broke the promise that a sealed sync asks for bytes alone: three tests in cmd/mete/manifest_test.go failed. So a peer now asks only a server that has
 shown itself to be `mete vault` in the answer to a read. It asks just before it publishes, about one file in each folder, and notes for later runs that it may
 (`TestAFolderOfAVaultThatIsClosedAfterSealingArrivesClosed`).
 
-**Left.** A peer that has never had an answer from the vault cannot know that it may ask
-(`TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing`, which is expected to fail). Peers could tell each other, at the cost of a new message.
-A peer whose vault is down goes by the seal, and an idle agent learns of a closing only at its next sync.
+**A peer that reads nothing.** It has had no answer from the vault, so it could not know that it may ask. Now a peer that knows sends
+`wire.OwnVault` on every link, ahead of any piece, and the receiver notes that before it saves a piece. So the news travels with the data.
+The receiver still asks the vault itself, and a liar can therefore open no folder
+(`TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing`). A probe by every such peer was rejected, since followers
+that cannot reach the vault would wait for it on every night, whatever the server.
+
+**Left.** A peer whose vault is down goes by the seal, and so does one that has met only liars. An idle agent learns of a closing only at its next sync.

@@ -718,7 +718,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [seal-hides-named-hidden-file](bug-seal-hides-named-hidden-file.md): A seal of the listing had `--files-from` blame the wrong thing
 - [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
 - [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
-- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since (open, at least in part)
+- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
 - [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
 - [sealed-cut-list-drops-hidden](bug-sealed-cut-list-drops-hidden.md): Beside a seal, a cut list took hidden files out of the copy
 - [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed

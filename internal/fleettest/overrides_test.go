@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mete/internal/disk"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -281,14 +280,12 @@ func TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing(t *
 		for _, p := range f.Peers {
 			p.Get("--seal", seal)
 		}
-		var broken error
 		for _, p := range f.Peers {
 			p.AwaitDone()
 			info, err := os.Stat(filepath.Join(p.Out, "private"))
 			if f.Must(err); info.Mode().Perm() != 0o700 {
-				broken = fmt.Errorf("%s has the folder with mode %v", p.Name, info.Mode())
+				f.Errorf("%s has the folder with mode %v", p.Name, info.Mode())
 			}
 		}
-		knownbug.Expect(f.T, "seal-reopens-closed-folder", broken)
 	})
 }

@@ -27,6 +27,7 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 	if n.stopping {
 		return nil
 	}
+	n.watchForOwnVault(e)
 	var room [16]*mesh.Link
 	touched := room[:0]
 	on := func(id step.LinkID) *mesh.Link {

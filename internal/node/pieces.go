@@ -67,7 +67,7 @@ type pipelineHost struct{ *Node }
 func (h pipelineHost) Step(e step.Event)    { h.step(e) }
 func (h pipelineHost) Stop(err error)       { h.stop(err) }
 func (h pipelineHost) Report(e event.Event) { h.report(e) }
-func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveInPlaceNotes() }
+func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveOwnVault(); h.saveInPlaceNotes() }
 func (h pipelineHost) Republish()           { h.finish() }
 
 func (h pipelineHost) Complete() bool {

@@ -47,21 +47,36 @@ type lateModes map[string]fs.FileMode
 // answersNote says that the vault has given such modes. A later run may read nothing from the vault, and so not learn that it can be asked.
 var answersNote = state.Bytes("note-vault-modes")
 
+// notesOf returns the output that keeps the notes of the copy at out. All of an agent's versions share one.
+func (p Policy) notesOf(out string) string {
+	if p.Overrides != nil {
+		return p.Overrides.Out
+	}
+	return out
+}
+
+// KnowsOwnVault reports whether some run for the copy at out has learnt that the vault gives folders' modes.
+func (p Policy) KnowsOwnVault(out string) bool {
+	known, _ := answersNote.Read(p.notesOf(out))
+	return known != nil
+}
+
+// NoteOwnVault records that for later runs.
+func (p Policy) NoteOwnVault(out string) {
+	if !p.KnowsOwnVault(out) {
+		_ = answersNote.Write(p.notesOf(out), []byte{1}) // or else a later run may go by the seal
+	}
+}
+
 func (h home) askLateModes() lateModes {
 	if h.policy.LateModes == nil || h.policy.Lender != "" {
 		return nil
 	}
-	noted := h.out
-	if o := h.policy.Overrides; o != nil {
-		noted = o.Out
-	}
-	known, _ := answersNote.Read(noted)
-	modes, top, answered := h.policy.LateModes(known != nil)
+	modes, top, answered := h.policy.LateModes(h.policy.KnowsOwnVault(h.out))
 	if !answered {
 		return nil
-	} else if known == nil {
-		_ = answersNote.Write(noted, []byte{1}) // or else a later run may go by the seal
 	}
+	h.policy.NoteOwnVault(h.out)
 	modes[""] = topFolder(top).Mode
 	return modes
 }
