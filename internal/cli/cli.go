@@ -128,7 +128,7 @@ func Root() *cobra.Command {
 	}
 	boundStops(root)
 	offerChoices(root)
-	showCommonFlagsFirst(root)
+	shortenHelp(root)
 	return root
 }
 

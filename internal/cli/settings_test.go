@@ -76,24 +76,34 @@ func TestFlagsThatShareAVariableShareAType(t *testing.T) {
 	visit(Root())
 }
 
-func TestHelpShowsTenCommonFlagsFirstAndHidesNone(t *testing.T) {
+func TestHelpShowsTheCommonFlagsAndHelpAllHidesNone(t *testing.T) {
 	t.Parallel()
 	flagLine := regexp.MustCompile(`(?m)^ +(-\w, )?--\S+`)
-	for name := range commonFlags {
-		cmd, _, _ := Root().Find([]string{name})
-		_, help, _ := strings.Cut(cmd.UsageString(), "Common flags:")
-		common, _, _ := strings.Cut(help, "Other flags:")
-		if n := len(flagLine.FindAllString(common, -1)); n != 10 {
-			t.Errorf("%s shows %d flags first:\n%s", name, n, common)
+	for name, common := range commonFlags {
+		shown := func(flag string) (cmd *cobra.Command, flags int) {
+			var out strings.Builder
+			root := Root()
+			root.SetOut(&out)
+			root.SetArgs([]string{name, flag})
+			cmd, err := root.ExecuteC()
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, help, _ := strings.Cut(out.String(), cmd.Example)
+			return cmd, len(flagLine.FindAllString(help, -1))
 		}
-		flags := 0
+		const global = 1 // --config
+		if _, n := shown("--help"); n-global != len(strings.Fields(common)) || n-global > 16 {
+			t.Errorf("%s --help shows %d flags for %q", name, n-global, common)
+		}
+		cmd, n := shown("--help-all")
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
 			if !f.Hidden {
-				flags++
+				n--
 			}
 		})
-		if n := len(flagLine.FindAllString(help, -1)); n != flags {
-			t.Errorf("%s shows %d of its %d flags", name, n, flags)
+		if n != 0 {
+			t.Errorf("%s --help-all leaves out %d flags", name, -n)
 		}
 	}
 }
