@@ -25,7 +25,7 @@ that looked like a mirror, and a refused check of an empty file. Four made `paid
 | Seed | What was paid for twice | Why that is allowed |
 |---|---|---|
 | 60007 | A seal's footer, at each start | Its ETag may be only an mtime |
-| 60013 | A read made five seconds before a power cut | The disk had reported no sync since ([slow-sync-pays-twice](bug-slow-sync-pays-twice.md)) |
+| 60013 | A read made five seconds before a power cut | The disk had reported no sync since ([slow-sync-pays-twice](bugs/slow-sync-pays-twice.md)) |
 | 60116 | A chunk whose confirming `HEAD` met an outage, before a kill | It may have been of two versions. The promise had not said so |
 | 62089 | Part of a pack, after `stage` was killed | It was a new job. The checker heard that 9 ms after the read |
 

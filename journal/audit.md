@@ -18,21 +18,21 @@ a copy that goes back or vanishes, a peer that leaves before a wiped one has beg
 | One version run again, with a wiped node that starts late | The same |
 
 The rot is written through a mapping on a tmpfs. At first that caught nothing, since 0790001 knew not to trust a tmpfs's times; now an overlay hides it.
-The first ten weeks found one bug in the mended code: [wrong-command-drops-paid](bug-wrong-command-drops-paid.md).
+The first ten weeks found one bug in the mended code: [wrong-command-drops-paid](bugs/wrong-command-drops-paid.md).
 
 | Run after that mend, on a shared machine | Result |
 |---|---|
 | `AT_ONCE=180 PEERS=48 cmd/audit/all.sh 20000`: 200 fleets and 40 weeks, 3,299 peers, 7,511 launches, 4,223 `done`s, 548,248 chunks served, every fault under every rule. The rot had no overlay yet | Passed, in 23 minutes, on three cores and 3.7 GB |
 | In it, the five large fleets, with 48 peers each and not 800 | Passed; 3.8, 1.4, 5.2, 1.6 and 14.7 shares at worst |
 | 20 weeks from 30000, with the overlay, at a load average of 300 on 32 cores | Passed |
-| 20 weeks from 0 at c52e990, at a load average of 350 | **One failed.** In week 4 a peer that was done had not exited 160 s after the eleven others. Its copy was exact. See [week-peer-never-leaves](bug-week-peer-never-leaves.md) |
+| 20 weeks from 0 at c52e990, at a load average of 350 | **One failed.** In week 4 a peer that was done had not exited 160 s after the eleven others. Its copy was exact. See [week-peer-never-leaves](bugs/week-peer-never-leaves.md) |
 
 Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A wrong command gets no data, so none runs to its end unless the peer had it all.
 
 ## Where it stands
 
 **The audit from seed 43000 at 6e1bfd7 passed.** The six commands of `cmd/audit/all.sh` ran once each, one after another, on 32 idle cores: 200 fleets and 40 weeks with every fault staged, and five fleets of 800.
-Later commits change the agent, the look and the sources, and not the protocol. At 2b0eb1c, **one of 20,000 new simulated nights [failed](bug-pestering-delays-blame.md)** (from 510000000).
+Later commits change the agent, the look and the sources, and not the protocol. At 2b0eb1c, **one of 20,000 new simulated nights [failed](bugs/pestering-delays-blame.md)** (from 510000000).
 2,000 with no fast path (520000000) and 2,000 with a hostile one (530000000) passed.
 
 **`cmd/audit/all.sh 42000` at 3e77f07, alone on the machine, failed in one fleet of 245, by the checker's own fault.** It ran once.

@@ -69,7 +69,7 @@ A real sync of minutes would gain nothing, while every small `get`, and every re
 We looked for rules that would replace those for [a new seal or roster](../docs/design/leaving.md#a-new-seal-or-roster), and built neither of these.
 
 - **Partners' calls name the version, and not the job.** A finished member on the old roster would then hear the rest finish, which would mend most of
-  [slow-roster-holds-member](bug-slow-roster-holds-member.md) and replace its ten minutes. But two datasets can agree in all that a listing shows, and a false word would strand a peer.
+  [slow-roster-holds-member](bugs/slow-roster-holds-member.md) and replace its ten minutes. But two datasets can agree in all that a listing shows, and a false word would strand a peer.
   Excuses and guests would stay too, since a new roster still brings partners that have left.
 - **One ring for all rosters,** by hashing each key to a place. Most partners would then outlast a change. A new member would still have partners that have left, so excuses stay,
   and a liar could choose its place by choosing its key.

@@ -1,7 +1,7 @@
 # What changed from 0790001 to 991d55c
 
 These are the release notes of 991d55c as they were written, with the bug behind each change in brackets. The steps that still apply are in
-[docs/upgrading/](../docs/upgrading/from-0790001/README.md).
+[the changelog](../CHANGELOG.md#991d55c).
 
 1. **Upgrade the whole fleet between nights.** The protocol is now `mete/7`, and old and new peers refuse each other. What 0790001 saved is taken up, finished or not.
 2. **Run `mete plan` with your URL and flags first.** It shows most of the refusals below, and the new bill. Three changes affect many fleets:
@@ -11,7 +11,7 @@ These are the release notes of 991d55c as they were written, with the bug behind
 3. **Install deploy/mete.service and deploy/stage.sbatch again,** if you use them.
 4. **Check your scripts and alerts** against [the new statuses and events](#exit-statuses-and-events).
 
-The names in brackets are bugs; [journal/bugs.md](bugs.md) leads to each. [errors.md](../docs/errors.md) has the messages.
+The names in brackets are bugs; [journal/bugs/README.md](bugs/README.md) leads to each. [errors.md](../docs/errors.md) has the messages.
 
 ## New refusals
 

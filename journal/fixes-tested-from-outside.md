@@ -10,7 +10,7 @@
 | The first release after a member joins | No deltas: 6.3 MB moved | 2.5 kB |
 | `--out` is spelled through a link, and the disk is away | The data was bought again, beneath the mount point | It waits |
 | A constant ETag that looks random | Done with old bytes in 10 of 12 trials | [0 of 12](placeholder-etags.md) |
-| A file or folder is first published as 600, 700 or 555 | It never widened | [It follows the source](bug-narrowed-mode-never-returns.md) |
+| A file or folder is first published as 600, 700 or 555 | It never widened | [It follows the source](bugs/narrowed-mode-never-returns.md) |
 | Mode 000, on a vault that root runs | It arrived as 644 or 755 | It stays private |
 | A maintenance page typed `TEXT/HTML` or XHTML | It replaced the file | Refused |
 | `plan --seal URL` in a fleet of one process | It dialled real TCP | `TestManifestsAreFetchedOverTheFleetsNetworkAlone` |
@@ -57,5 +57,5 @@ The corrected check of rot on btrfs is as strict: it flips the live block among 
 
 ## Can stopped-run-passes-sum-back be mended?
 
-[The argument](bug-heard-sum-outlives-vault.md) is sound as far as it goes: a peer sees the same in both tests, so no rule passes both. But the second test protects little. Damage that every read sees breaks the first assumption,
+[The argument](bugs/heard-sum-outlives-vault.md) is sound as far as it goes: a peer sees the same in both tests, so no rule passes both. But the second test protects little. Damage that every read sees breaks the first assumption,
 and the next run forgets the sum and takes that damage anyway, as a new peer would. So it could be mended, at the price of one warning. It stays because it is a safe stop that costs one rerun.

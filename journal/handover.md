@@ -14,7 +14,7 @@ and each record has its own roots.
 **What is still lost.**
 
 - What was saved before a wrong command that runs to its end, or that needs the room.
-- The beginnings of pieces and the spot checks, which were paid for but never called saved, unless [their own job comes back](bug-wrong-command-drops-paid.md).
+- The beginnings of pieces and the spot checks, which were paid for but never called saved, unless [their own job comes back](bugs/wrong-command-drops-paid.md).
 - Pieces that a job does not trust, if a liar's piece is written over them in a shared file, and the operator then goes back to the weaker job.
 
 **Traps.** A file that has failed its checksum must not come back from an older job's part of it, or a new `--seed` would never help.

@@ -16,9 +16,9 @@ Seventeen were mended. Their test now passes as an ordinary one, or the entry na
 
 | Issue | What it is now |
 |---|---|
-| fresh-query-always-fails, marker-minds-fresh-query, subfolder-minds-fresh-query | A refusal that names `--trust-cache`. [A trial](bug-fresh-listing-falls-back-to-cache.md) shows that no client can tell these servers from a stale cache |
-| [fresh-seal-called-stale](bug-fresh-seal-called-stale.md) | A refusal that says to seal with `--from` |
-| [rerun-passes-max-reads](bug-rerun-passes-max-reads.md) | The same reads are made, but `--max-reads` no longer claims to cover them. The page of known issues now says so |
+| fresh-query-always-fails, marker-minds-fresh-query, subfolder-minds-fresh-query | A refusal that names `--trust-cache`. [A trial](bugs/fresh-listing-falls-back-to-cache.md) shows that no client can tell these servers from a stale cache |
+| [fresh-seal-called-stale](bugs/fresh-seal-called-stale.md) | A refusal that says to seal with `--from` |
+| [rerun-passes-max-reads](bugs/rerun-passes-max-reads.md) | The same reads are made, but `--max-reads` no longer claims to cover them. The page of known issues now says so |
 
 ## Moved back to the open issues
 
@@ -33,7 +33,7 @@ Each has an argument that no mend is free. That explains why it is open, and doe
 
 ## Issues that had no test
 
-Five of the ten had none, and nor had A2. `TestEachOpenIssueNamesATest` now demands one. That made twelve open issues, and [the last audit](promises-checked.md#the-audit) added one, which was then [mended for agents](bug-lost-records-block-folder.md).
+Five of the ten had none, and nor had A2. `TestEachOpenIssueNamesATest` now demands one. That made twelve open issues, and [the last audit](promises-checked.md#the-audit) added one, which was then [mended for agents](bugs/lost-records-block-folder.md).
 
 | Name | Test |
 |---|---|

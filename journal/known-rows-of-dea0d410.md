@@ -12,17 +12,17 @@ The test of an open row is expected to fail.
 | rewritten-object-keeps-old-bytes | Mended: `TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone` |
 | cached-mete-vault-mixes-releases | Mended: `TestACacheThatIgnoresQueriesIsFoundOut` |
 | two-hosts-blend-one-copy | Mended: `TestPeersOfTwoHostsDoNotBlendTheirFiles` |
-| imported-forgery-stays | [Mended in part](bug-imported-forgery-stays.md). Open: `TestAForgeryThatWasImportedTwiceIsNotBelieved` |
+| imported-forgery-stays | [Mended in part](bugs/imported-forgery-stays.md). Open: `TestAForgeryThatWasImportedTwiceIsNotBelieved` |
 | MD5 settles against liars | Left, and stated under assumption A1 |
 | checksum-through-link-is-ignored | Mended: `TestAChecksumCountsThroughALinkThatIsNotSelected` |
-| An unsampled file's `Repr-Digest` is not seen | [Mended in part](bug-unsampled-digest-goes-unchecked.md). Open for a file of several pieces: `TestADigestThatOnlyAReadShowsIsChecked` |
+| An unsampled file's `Repr-Digest` is not seen | [Mended in part](bugs/unsampled-digest-goes-unchecked.md). Open for a file of several pieces: `TestADigestThatOnlyAReadShowsIsChecked` |
 | One peer with `--skip-weak-checksums` goes unchecked | Left, as that is what the flag asks for. Peers without it still check their copies |
 | status-wait-passes-paused-node | Mended: `TestWaitSucceedsOnlyOnceEveryAgentShowsTheLatestRelease` |
 | `--wait` passes beside a lingering `get`, or with no `current` | Mended: `TestStatusWaitsForGetsThatLinger`, `TestWaitSeesAtOnceThatCurrentLeadsElsewhere` |
 | killed-peer-understates-its-reads | Mended: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | A late seal under `get` | Mended: `TestALateSealFailsACopyThatLacksItsModesOrLinks` |
 | An absent marker is missed | Mended: `TestAMarkerThatTheSealNamesMustBeThere` |
-| A repeated answer | [Mended](bug-repeated-answer-suits-same-request.md): `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` |
+| A repeated answer | [Mended](bugs/repeated-answer-suits-same-request.md): `TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain` |
 | fallback-page-replaces-file, for a new peer | Open: `TestAMaintenancePageOfAnyKindReplacesNoFile` |
 | liars-move-in-mid-night, for a peer that resumes late | Mended: `TestAPeerThatResumesLateHearsItsFleetBeforeItTakesASmallQuorum` |
 
@@ -31,13 +31,13 @@ The test of an open row is expected to fail.
 | Shortfall | Outcome |
 |---|---|
 | full-disk-repair-destroys-edit | Mended: `TestNoStepDestroysWhatAUserHasMade` |
-| stricter-faults-rebuy-own-reads | Mended: `TestOwnReadsOutlastAStrongerDeclaration`. [Open](bug-third-change-rebuys-own-reads.md) after some jobs in between: `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` |
+| stricter-faults-rebuy-own-reads | Mended: `TestOwnReadsOutlastAStrongerDeclaration`. [Open](bugs/third-change-rebuys-own-reads.md) after some jobs in between: `TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion` |
 | power-cuts-pass-read-ceiling | Mended, but for the last window: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | idle-agent-passes-max-reads | Mended: `TestAnIdleAgentPaysNothingWhereHeadIsRefused` |
 | stacked-mount-is-refilled | Mended: `TestAnAgentWaitsForADiskThatLayOnAnotherMount` |
-| Unconfirmed web reads | Open, after [a fix that made a wrong copy](bug-unconfirmed-reads-are-rebought.md): `TestChunksThatAwaitTheirConfirmationOutlastAStop` |
+| Unconfirmed web reads | Open, after [a fix that made a wrong copy](bugs/unconfirmed-reads-are-rebought.md): `TestChunksThatAwaitTheirConfirmationOutlastAStop` |
 | wrong-command-drops-paid | Mended: `TestAJobThatComesBackHasAllThatItPaidFor` |
-| unjudged-saved-is-rebought | [Mended for the operator's hashes](bug-unjudged-saved-is-rebought.md): `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. Open for the vault's: `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` |
+| unjudged-saved-is-rebought | [Mended for the operator's hashes](bugs/unjudged-saved-is-rebought.md): `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. Open for the vault's: `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` |
 | Bad blocks in an unfinished journal | Mended: `TestABadBlockInAnUnfinishedJournalCostsNoPiece` |
 | A hook's version is pruned | Mended: `TestTheVersionOfAnEarlierAgentsHookIsNotPruned` |
 
@@ -46,10 +46,10 @@ The test of an open row is expected to fail.
 | Shortfall | Outcome |
 |---|---|
 | wiped-after-done-strands, old-farewells-strand-peer | [Open](leads-of-dea0d410/fleet.md). A least stay was [simulated, and not adopted](beyond-one-job.md#a-disk-that-is-wiped-just-after-done) |
-| rollback-leaver-holds-fleet, full-disk-loses-farewells | [Open](bug-rollback-leaver-holds-fleet.md) |
+| rollback-leaver-holds-fleet, full-disk-loses-farewells | [Open](bugs/rollback-leaver-holds-fleet.md) |
 | A partner that never answers | Left. A clock would strand a paused peer, and Slurm or systemd would kill a process that stayed behind |
 | An honest peer that is convicted fails | Mended: `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` |
-| early-checksums-stick | Open. [A mend hung followers](bug-purged-cache-still-fails-fleet.md), and was undone |
+| early-checksums-stick | Open. [A mend hung followers](bugs/purged-cache-still-fails-fleet.md), and was undone |
 | first-hash-blames-fleet | Mended for later runs: `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun` |
 | A misled peer gives up | Mended: `TestAMisledPeerFinishesThoughMostOfItsFleetHasLeft` |
 | fast-clock-stalls-fleet, vault-outage-ages-seed | Mended for late peers: `TestLatePeersFinishInAFleetThatBeganInTime`. A whole fleet still waits, to spare the bill |
@@ -57,7 +57,7 @@ The test of an open row is expected to fail.
 | Wrong part sizes | Open: `TestAPeerThatWasOnceGivenWrongPartSizesJoinsItsFleet` |
 | lost-records-block-folder | Mended: `output-planted.txtar` |
 | overlay-copy-never-replaced | Still a safe stop: `TestAFolderInALowerLayerIsReplaced` |
-| tree-absent-without-exchange | [Open](bug-tree-absent-without-exchange.md): `TestATreeIsNeverAbsentOnADiskThatCannotExchangeFolders` |
+| tree-absent-without-exchange | [Open](bugs/tree-absent-without-exchange.md): `TestATreeIsNeverAbsentOnADiskThatCannotExchangeFolders` |
 
 ## The bill, memory and security
 
@@ -66,7 +66,7 @@ The test of an open row is expected to fail.
 | The worst of 800 peers read 21 shares, where 16 is usual | Open, and not traced |
 | many-files-pass-memory | [Open](many-files-memory.md), though its regression since dea0d410 is mended |
 | Thousands of idle visits | Mended: `TestAHostKeepsOnlySoManyVisitsOpen` |
-| A `chmod` that changes no bit | [Open](bug-idle-chmod-goes-unseen.md): `TestAChmodThatChangesNoBitStandsBelowTheTop` |
+| A `chmod` that changes no bit | [Open](bugs/idle-chmod-goes-unseen.md): `TestAChmodThatChangesNoBitStandsBelowTheTop` |
 | The state folder is deleted in mid-run | Mended: `TestNothingIsSavedOrPublishedOnceTheLockIsLost` |
 | The status page names the vault's host, and keeps its first roster | Mended: `TestThePageNamesNoHostOfTheVault`, `TestWaitFailsUnderAnOutdatedRosterUntilThatIsReplaced` |
 | `fleet rekey` on a full disk | Mended: `TestAChangeThatFindsNoRoomRetiresNoKey` |
@@ -75,7 +75,7 @@ The test of an open row is expected to fail.
 
 | Promise | Outcome |
 |---|---|
-| P14, P15 and A5 | Their words are restored [as far as any program could keep them](what-the-bill-can-promise.md). But about one in a hundred sequences of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` [still fails](bug-third-change-rebuys-own-reads.md), beyond the 32 that CI runs |
+| P14, P15 and A5 | Their words are restored [as far as any program could keep them](what-the-bill-can-promise.md). But about one in a hundred sequences of `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` [still fails](bugs/third-change-rebuys-own-reads.md), beyond the 32 that CI runs |
 | P22 | Restored: `TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable` |
 | A peer may finish with stale bytes | Undone where a fleet with liars can outvote it: `TestNoSingleReadOutweighsTheFleet` |
 | A wiped peer may be left behind | See wiped-after-done-strands, above |

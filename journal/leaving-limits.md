@@ -12,8 +12,8 @@ Each case that remains is one of two, and in both the node sees just what it wou
 Either it comes after the others have left, and could finish only by passing its bound on reads. Or its partner has left unseen, and looks like one that is late.
 
 **Mended,** each where the node did have a way to know:
-[a late seal's long table](bug-late-seal-strands-last-nodes.md), [a follower of another mirror](bug-release-leaves-running-follower.md),
-and [a member that is added after the others have left](bug-new-roster-strands-last-followers.md).
+[a late seal's long table](bugs/late-seal-strands-last-nodes.md), [a follower of another mirror](bugs/release-leaves-running-follower.md),
+and [a member that is added after the others have left](bugs/new-roster-strands-last-followers.md).
 
 **Moved to the limits:** wiped-after-done-strands, old-farewells-strand-peer, release-forgets-holder, rollback-leaver-holds-fleet, full-disk-loses-farewells, slow-roster-holds-member,
 new-roster-strands-last-followers, rekey-strands-hashless-follower and missed-goodbye-fails-wait. Their tests stay, and are expected to fail.

@@ -61,5 +61,5 @@ Six mends were undone together, and the test of each then failed: stale seals, m
 
 - Peers read data before they have its page of the table. Waiting would end most of the waste above, but would put the table's journey in front of every sync. It was not tried.
 - `seal --from` keeps a link to another disk as a link, where 991d55c carried its files. An unchanged nightly command so takes those files from every copy, with a warning to the publisher and status 0. [Since mended](outward-links.md).
-- `get --files-from-checksums` takes a list that is cut at the end of a line for a smaller release, and removes the other files. An agent waits for `--settle`. Publish lists by renaming. [Since mended](bug-cut-list-hides-new-files.md).
+- `get --files-from-checksums` takes a list that is cut at the end of a line for a smaller release, and removes the other files. An agent waits for `--settle`. Publish lists by renaming. [Since mended](bugs/cut-list-hides-new-files.md).
 - An agent's waits double, so behind a cache it took a release up to two minutes after that had let go.

@@ -5,7 +5,7 @@ and a peer whose reads the fleet contradicts stops trusting them for the rest of
 
 ## The problem
 
-A peer that signs a [flipped](bug-flip-convicts-honest-peer.md) or [stale](bug-stale-cache-convicts-peer.md) read is convicted, and no rule can prevent that. But two things followed that could be prevented.
+A peer that signs a [flipped](bugs/flip-convicts-honest-peer.md) or [stale](bugs/stale-cache-convicts-peer.md) read is convicted, and no rule can prevent that. But two things followed that could be prevented.
 One more such peer than `--liars` failed the whole fleet. And the peer itself failed or waited until the cache was right and it had been run again, up to three times.
 
 Both came from one rule. Convicts counted as votes, so a peer's false verdicts gave it false quorums, and it could no longer learn anything from the fleet.

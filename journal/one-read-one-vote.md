@@ -1,6 +1,6 @@
 # An own read is one vote, and a convict is none
 
-One wrong read could [end in a wrong copy](bug-own-stale-read-beats-quorum.md), [lower every quorum](bug-flipped-spot-check-admits-forgery.md), or [strand the fleet](bug-one-flip-strands-whole-fleet.md).
+One wrong read could [end in a wrong copy](bugs/own-stale-read-beats-quorum.md), [lower every quorum](bugs/flipped-spot-check-admits-forgery.md), or [strand the fleet](bugs/one-flip-strands-whole-fleet.md).
 [The design](../docs/design/misled-peers.md) has the rules that were chosen. They replace the counting of convicts, two triggers for distrusting one's reads, and a misled peer's timeout.
 
 | Option | Broken nights of 300, with a misled peer | Worst bill among forgers, 24 peers | 100 peers |
@@ -20,9 +20,9 @@ Asking for a quorum only once a read is challenged was not built, since a peer c
 It now judges a misled peer as honest. Of 1,700 such nights during the work, 8 failed, for three causes: a gate that stayed shut when all voters were exposed, provisional bytes in a file with only a CRC,
 and a read that passed for confirmed after its disk had rotted. Those 8 pass now.
 A later sweep of 12,739 drawn nights (`mete-lab sim --misled`) had 5 failures. In three, a peer threw away the read that showed it to be misled, and bought it a third time; it now keeps that read as provisional.
-In one it [gave up](bug-outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was [still fetching](bug-misled-peer-crawls.md) after 15 minutes.
-The next 5,412 nights had 5 more. Three were as slow, and two came of [a damaged journal](bug-damaged-journal-confirms-read.md).
-Of 1,900 more on the final code, one was as slow. In two a misled peer [repeated a sound read](bug-flip-among-liars-strands-reader.md), which the checker now excuses.
+In one it [gave up](bugs/outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was [still fetching](bugs/misled-peer-crawls.md) after 15 minutes.
+The next 5,412 nights had 5 more. Three were as slow, and two came of [a damaged journal](bugs/damaged-journal-confirms-read.md).
+Of 1,900 more on the final code, one was as slow. In two a misled peer [repeated a sound read](bugs/flip-among-liars-strands-reader.md), which the checker now excuses.
 
 ## Tests that were replaced
 
@@ -32,4 +32,4 @@ These asserted the old rules, and now assert the new: `TestSettledAgreesWithTheR
 ## Left
 
 - Liars that win over most of the roster are now believed against two own reads, where the peer used to stop.
-- With no hash, 2f+1 peers, f down and one misled, the rest [can wait](bug-flip-strands-hashless-fleet.md) until a peer returns or they get `--overdraft`.
+- With no hash, 2f+1 peers, f down and one misled, the rest [can wait](bugs/flip-strands-hashless-fleet.md) until a peer returns or they get `--overdraft`.

@@ -160,5 +160,5 @@ Its download half wants 50 calls a second, so we tried 200 liars in turn, with t
 | As the second, with no calls | All 3 done in 30 s | All 3 done in 33 s |
 | As the second, with calls for the first 30 s only | All 3 done in 72 s | 1 of 3 done in 80 s |
 
-The second try has far more liars than `--beta` allows. Its failure fits [the known cost](bug-liar-jams-rate-limits.md) that each link gets a turn at the limit, which would leave an honest link one turn in 200. We did not count the turns.
+The second try has far more liars than `--beta` allows. Its failure fits [the known cost](bugs/liar-jams-rate-limits.md) that each link gets a turn at the limit, which would leave an honest link one turn in 200. We did not count the turns.
 The last row suggests that no debt outlives the liars, but it is one run of an easier workload. `TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt` still covers the bug.

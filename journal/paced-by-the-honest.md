@@ -62,4 +62,4 @@ With `--attack pad`, the worst peer of `scenarios/short-among-liars.json` receiv
 
 - **Keeping a barren link and adding another,** as b54cbc4 did in small regions. `squat` among 48 went from 1.50 to 1.55.
 - **A strike after three damaged pieces.** `wrong-bytes` went from 1.29 to 1.34. Only failed recipes count as waste.
-- Handshakes were [paced already](bug-callers-use-up-processor.md), and we did not change that.
+- Handshakes were [paced already](bugs/callers-use-up-processor.md), and we did not change that.

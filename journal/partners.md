@@ -109,7 +109,7 @@ Five planted bugs were not caught at first. Two showed that the replay nights ha
 ## A second reading
 
 A reader who wrote none of this found that test as strict on finishing as before. The exit that it gave up is no part of the four promises. The tests that nothing replaces bear on no copy, bill or saved chunk.
-They do narrow the third promise in practice: peers leave sooner, so one that loses its copy after `done` more often finds too few alive. The [upgrade page](../docs/upgrading/leaving.md) did not say so, and now lists the differences.
+They do narrow the third promise in practice: peers leave sooner, so one that loses its copy after `done` more often finds too few alive. The [upgrade page](../CHANGELOG.md#dea0d410) did not say so, and now lists the differences.
 
 The reader also played 96 simulated nights of the reboot above: 8 or 40 peers, the checksum or quorum rule, and five minutes down. The straggler or the rebooted peer had an old seed, or a stale cache that can get it convicted. The simulator's own checks all held, and an old seed changed nothing.
 In seven nights, all of 40 peers, an honest peer that came back with an empty disk got no copy:
@@ -136,7 +136,7 @@ The first row is also 33 on both sides of 524b8ec, which brought the partners.
 e26cef7 has a contradicted piece read again at once, where it used to wait behind the peer's share. So the second read now comes while the cache is still stale, contradicts the quorum again, and ends the job.
 Of the 65 nights that changed, 49 used to end in a wrong copy, and 16 in waiting. No night lost a right copy, so the change stays.
 
-The 36 wrong copies are the known limit in [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): with no hash, a peer believes its own reads. The simulator counts a stale peer as a liar, and so never looked at its output.
+The 36 wrong copies are the known limit in [stale-cache-convicts-peer](bugs/stale-cache-convicts-peer.md): with no hash, a peer believes its own reads. The simulator counts a stale peer as a liar, and so never looked at its output.
 
 ### Why a convict may not refill a wiped peer
 
@@ -174,4 +174,4 @@ A disk that is lost after the last `done` still finds the fleet gone. Only stayi
 ## Needs are recorded again
 
 The five tests that nothing replaced are back in internal/protocol/needs_test.go, with the same steps and limits. `TestARefusedNoticeStartsNoClock` is now
-`TestARefusalBeforeTheFarewellStartsNoClock`, as there are no notices. [restart-forgets-waits](bug-restart-forgets-waits.md) has the fix.
+`TestARefusalBeforeTheFarewellStartsNoClock`, as there are no notices. [restart-forgets-waits](bugs/restart-forgets-waits.md) has the fix.

@@ -47,7 +47,7 @@ The last passes still found bugs, so more remain. [Known issues](../docs/known-i
 - **The unchanged check of the promises, at bd063c0d,** on an overloaded machine. Two runs could not tell, and two failed, with four alarms in 69 fleets.
   One was a repeated upload to S3, one a count of reused bytes that was a chunk low, and one probably the harness. In the fourth, two spot-checked chunks were bought again.
 - **The checks of earlier releases' bugs, at about 411020c8.** All 43 of one set held, and 96 of the other's 97, with only quorum-reads-many-shares showing.
-  Of 17 checks of fleets, one [found a regression](bug-open-pattern-refuses-uri.md).
+  Of 17 checks of fleets, one [found a regression](bugs/open-pattern-refuses-uri.md).
 - **A smaller audit, without `--every-fault`,** passed 51 fleets and 49 of 50 variants. The other showed new-roster-rebuys-seal-pages.
 - **The audit from seed 91000, at e3f61e5e,** with large fleets of 100, failed in 4 fleets of 445. Two bought a seal's pages again, and one left a read on a full disk uncounted; both bugs are mended.
   In the fourth the checker was wrong: a peer had been stopped between publishing and saying `done`.

@@ -162,7 +162,7 @@ On `quiet` the slowest peer is within 2% of the median. In the lab, killing the 
 
 ## 300 liars of 800, with all attacks at once
 
-`mete-lab run scenarios/attack-800.json`, unchanged, on 32 idle cores with disks in memory, one run each, once [steps were bounded](bug-junk-claims-freeze-peer.md).
+`mete-lab run scenarios/attack-800.json`, unchanged, on 32 idle cores with disks in memory, one run each, once [steps were bounded](bugs/junk-claims-freeze-peer.md).
 All 500 honest copies were exact each time. **Three of the four missed the scenario's goal of two floors,** and no other limit.
 
 | Flags | Last done | Floors: median, worst | Worst reads, shares | Memory, MiB | Processors busy |
@@ -175,10 +175,10 @@ All 500 honest copies were exact each time. **Three of the four missed the scena
 In the third, 494 were done at 160 s. We have not traced what held the last six. The lab turned away 0.3 to 2.6 million dials a night for want of open files.
 
 Three of them were run again at 1fd57f3, once handshakes were paced. The quorum night took 157 s (3.58, 3.93), and `bloat` 223 s (5.31, 5.57).
-**The checksum night did not end:** 494 were done at 200 s, five more by 550, and [one was at 68%](bug-straggler-crawls-among-liars.md) at the deadline of 600.
+**The checksum night did not end:** 494 were done at 200 s, five more by 550, and [one was at 68%](bugs/straggler-crawls-among-liars.md) at the deadline of 600.
 After a mend, at 272d0e2, it ended in 172 s (3.59, 4.30) with 500 exact copies. That is one run.
 
-We then [traced the straggler](bug-straggler-crawls-among-liars.md), and mended it. These are the nights that followed. **Each ended with 500 exact copies, and each missed the goal of two floors.**
+We then [traced the straggler](bugs/straggler-crawls-among-liars.md), and mended it. These are the nights that followed. **Each ended with 500 exact copies, and each missed the goal of two floors.**
 The first four ran with a log of links and dials patched in.
 
 | Code | Flags | Last done | Floors: median, worst | Dials turned away, millions |
@@ -220,7 +220,7 @@ The outside harness played `0790001` and `9868af7` in turn, three times each, on
 The host withheld at most 1% of the processors. Nothing else ran, except that the next fleet of 800 was being set up during `second-night` and the end of `quiet`.
 
 A real disk pays more, for [the last pass](../docs/design/verification.md#the-last-pass): a night with no change took 2.5 s for 2 GB, where it took 0.05.
-For [40 GB](#a-tree-of-40-gb), at 9d17dc6, the pass took at most 16 and 25 s on a disk that gives 2 GB/s. [README.md](../docs/upgrading/from-0790001/README.md) has the other costs, such as reading twice.
+For [40 GB](#a-tree-of-40-gb), at 9d17dc6, the pass took at most 16 and 25 s on a disk that gives 2 GB/s. [The changelog](../CHANGELOG.md#991d55c) has the other costs, such as reading twice.
 
 ## 300 mixed liars of 800
 

@@ -21,7 +21,7 @@ A sound store is stopped wrongly if it gets the same bytes twice, and has neithe
 So the store is asked for the part (`HEAD ?partNumber=1`) over HTTP too, once the time has moved. Under `--trust-mtime` peers must agree on versions with no memory, so each such object takes two HEADs at every look.
 A presigned URL, or a CDN that drops the query, cannot be asked, and still stops. `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` failed first.
 
-**Since then** every object whose time has moved is [read again](bug-rewritten-object-keeps-old-bytes.md), outside AWS.
+**Since then** every object whose time has moved is [read again](bugs/rewritten-object-keeps-old-bytes.md), outside AWS.
 That replaced the remembered times, and the stop.
 
 **Left at the time.** An ETag that counts two parts or more is believed, since it was made from an upload, and stores that hide their parts are common. A peer with no memory of the old time cannot see the change, and nor can `mete seal --reuse`.

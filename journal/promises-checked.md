@@ -25,7 +25,7 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | 62d3a91 | 294304000 | 69 | 287 | 3,348 | 2,541 | 114 | 272,795 | 1 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
-1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
+1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bugs/second-done-lacks-saved.md).
 
 **The run at 272d0e2 failed,** on P7 in seed 227848039 and P14 in 227848037. Its tester traced both to the check, which had just cut a finished file short; the peer
 then read a chunk that was destroyed. In the first, the check noted the damage 6 ms after that request, and the record is clean with that line moved. In the second, the judge
@@ -33,22 +33,22 @@ kept a read from before the damage; that is from reading its code. Another teste
 and forgets the fresh reads of a damaged file. A second reader found it right, and as strict on P7, but a little looser than it need be on P14. The runs in the table are all of the check as it was.
 
 **The run at e9fd80d failed,** with no wrong copy and no loss. P19 broke in seed 238469041: a peer that had used all of its `--max-reads` failed each rerun. That is mete's doing, and the known issue
-[rerun-at-ceiling-fails](bug-rerun-passes-max-reads.md). P12 in seed 238469040 was the check's late note of damage again; the record is clean with that line moved.
+[rerun-at-ceiling-fails](bugs/rerun-passes-max-reads.md). P12 in seed 238469040 was the check's late note of damage again; the record is clean with that line moved.
 
-**The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md).
+**The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was [verify-trips-on-moved-record](bugs/verify-trips-on-moved-record.md).
 At the second, P14 in seed 243998099 was the judge's kept read; the corrected judge passes that record. The self-test at 1606765 missed one of its 50 plants, that of P26. Its record is gone, but in eight new ones
 the judge named that plant P6 whenever it fell on a restarted peer. The outside checks of mended bugs went as at e9fd80d. A stranger then ran the demo, the three hosts, three nights of agents behind nginx and seven Slurm jobs, and each worked as written.
 
 **The runs at 6293f17 and 6e1bfd7 failed,** with no wrong copy and no loss, and their testers traced each alarm to the check. P22 in seed 287328008 was one chunk: the vault noted a request of an abandoned job 0.2 s after the next had started.
 The record is clean with that line moved. P14 in 291982019 was the judge's kept read, and P7 in 291982023 its late note of damage. At 6e1bfd7 a stranger ran the demo, the three hosts, three nights behind nginx and two Slurm jobs, and each worked as written.
 
-**The run at 2b0eb1c failed by mete's doing.** P7 in seed 293050029 was [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md), since mended. P14 in the same fleet was the judge's kept read.
+**The run at 2b0eb1c failed by mete's doing.** P7 in seed 293050029 was [full-disk-prunes-unswitched](bugs/full-disk-prunes-unswitched.md), since mended. P14 in the same fleet was the judge's kept read.
 
 **The last run, at 62d3a91, failed too,** on P14 in seed 294304059, with no wrong copy and no loss. That was the judge's kept read once more, and the corrected judge passes the record. Seed 293050029 raised nothing there.
 
 The check's proxy never reports a refused port, so it does not try the rules for leaving that rest on refusals.
 
-**A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. So it went with de096ca. The check aims no liars, uses no real web
+**A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs/README.md) in it. So it went with de096ca. The check aims no liars, uses no real web
 server, and mixes no `--linger` into a fleet.
 
 ## Since leaving by partners
@@ -81,8 +81,8 @@ The same tester read the three [corrected checks of bugs](outside-checks-correct
 
 ## The 97 bugs' own checks
 
-At c095bd6, at 272d0e2 and at e9fd80d, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
-10,000 calls in three minutes, and [the pace of handshakes](bug-callers-use-up-processor.md) now admits about 9,180. It was replaced by one that waits twelve minutes, with the
+At c095bd6, at 272d0e2 and at e9fd80d, 95 held, and [quorum-reads-many-shares](bugs/quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
+10,000 calls in three minutes, and [the pace of handshakes](bugs/callers-use-up-processor.md) now admits about 9,180. It was replaced by one that waits twelve minutes, with the
 same calls and limits, which a second reader approved. That fails on 0790001, at 301 MiB, and holds now, at 38. The check of late-seal-resets-ceiling holds, but no longer reaches
 the carrying of the count; `TestTheJobOfALateSealGoesOnWithTheCount` does.
 
@@ -104,7 +104,7 @@ At e9fd80d it went the same, and the last left after 33 to 37 s. So it did at 0b
 
 ## The simulator, and 300 nights
 
-At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 every copy is exact, but [three peers never exit](bug-witnesses-keep-silent.md) (since mended). 2,000 with no fast path
+At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 every copy is exact, but [three peers never exit](bugs/witnesses-keep-silent.md) (since mended). 2,000 with no fast path
 (8200000) and 2,000 with a hostile one (8300000) passed.
 
 Three real agents took 300 releases of a small tree from nginx, and every copy was exact. From night 10 to night 300, after a minute's rest, the heap went from 1.8 or 1.9 MB to 2.2, and resident
@@ -123,7 +123,7 @@ A tester who had written none of it made four runs, the last three with the one-
 |---|--:|--:|--:|---|
 | 5515b0b1 | 12 | 427201000 | 102 | 1. The check's own crash, and P26: `reused_bytes` left out a pack's unchanged files under a new seal. Mended |
 | 447d8a19 | 8 | 428566000 | 76 | 0 |
-| 26350d53 | 12 | 429165000 | 101 | 1. P1 and P21: [a damaged standby was shown](bug-damaged-standby-is-shown.md). Mended |
+| 26350d53 | 12 | 429165000 | 101 | 1. P1 and P21: [a damaged standby was shown](bugs/damaged-standby-is-shown.md). Mended |
 | 91182efc | 12 | 430197000 | 99 | 0 |
 
 The tester also found that ETags such as `"release20270108"` passed for hashes, which is mended. These two are not:
@@ -168,7 +168,7 @@ Two of the three were mete's fault, and one was the judge's:
 | 6eca4d08 | The same, from 73000 | **One failed:** variant 73074, below |
 
 In 73074, rot deleted every file by which an agent knows its unfinished state folder, and left only `data` and `jottings`. The agent then refused that folder as not its own, and said to move it away.
-Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal. Since 259ff793 an agent [goes on in a new folder](bug-lost-records-block-folder.md).
+Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal. Since 259ff793 an agent [goes on in a new folder](bugs/lost-records-block-folder.md).
 `get` still refuses such a folder, and says so. The seed passes with and without the mend, so it proves nothing. The evidence is a test that failed first.
 
 That test replaced one that asked for the folder to be used again, and a second reader accepted the change. The old test could not pass together with `output-planted.txtar`, which protects a user's folder of the same shape.

@@ -5,7 +5,7 @@
 ## The problem
 
 Among 800 peers with no hash, 300 forgers [cost the worst peer 131 shares](cost-of-the-fixes.md), where they cost dea0d410 18. That release counted each convict as one of the liars
-that a piece's first readers can hold, so few honest readers were needed. But a conviction rests on one read, and [a flipped bit let one liar forge a file](bug-flipped-spot-check-admits-forgery.md).
+that a piece's first readers can hold, so few honest readers were needed. But a conviction rests on one read, and [a flipped bit let one liar forge a file](bugs/flipped-spot-check-admits-forgery.md).
 A second read before each conviction [does not help against a stale cache](one-read-one-vote.md).
 
 ## What was built

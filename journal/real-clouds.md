@@ -66,7 +66,7 @@ The ranges of a file wait for its first redirect: 21 redirects for 252 reads of 
 
 ## Short and long answers
 A short answer is used, and the rest of its charge is refunded. To ask for the remainder each time would bill the chunk in which each answer ends twice, which is a third more under a cap of 32 KiB.
-So the reader remembers the cap for a minute, and asks for whole chunks. [A whole file in place of a range](bug-odd-answer-ends-get.md) is counted in full, and borne three times.
+So the reader remembers the cap for a minute, and asks for whole chunks. [A whole file in place of a range](bugs/odd-answer-ends-get.md) is counted in full, and borne three times.
 
 ## The same bytes on Google
 | Option | Verdict |

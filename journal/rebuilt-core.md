@@ -86,7 +86,7 @@ Counted as the aims were, with comments, **both are missed.** `ledger`, `quorum`
 **A wrong checksum on very long links.** Seed 128180 has a wrong checksum, 12 silent liars of 39, round trips of six seconds and no patience.
 After 45 minutes 19 honest peers have blamed the checksum, and eight have not. Each step of the level seems to cost circles of
 visits, and a fruitful circle halves a limit that was only just enough. That is a guess: the night takes ten minutes to simulate.
-It was right, and is [mended](bug-long-links-delay-blame.md).
+It was right, and is [mended](bugs/long-links-delay-blame.md).
 
 **Replayed farewells.** A second run of one version is the same job, so a liar can hand round the farewell that a late peer
 signed in the first. We looked at three mends, and built none. A second round of farewells over everyone's fresh nonce leaves

@@ -14,7 +14,7 @@ publishing, repairs, rollbacks and edits of the file all call it. Whatever diffe
 | Access is a pure function of the parent's access | A default list or a setgid bit on a folder would reach the files that are there already, and a run under another umask would open old files. `TestAccessListsAreHandedOn` forbids the first | Each name's *base* is recorded when it first appears |
 | Compare with the receipt | Several goroutines rewrite the receipt, and an agent's watcher would be one more. A lost update there can delete a user's file | A table of its own, `granted`. The receipt's format is unchanged |
 | Consult no timestamp | Two tests of promised behaviour need one, both for the top alone: a `chmod` that changes no bit must stand, and shutting a bad version just after a rollback must not shut the good one | Those two uses stay. The birth times, the ordering of two versions' changes and the allowance for pruning are gone |
-| Record every `chmod` | One that changes no bit [leaves the same inode as a backup does](bug-idle-chmod-goes-unseen.md) | The operator writes the line |
+| Record every `chmod` | One that changes no bit [leaves the same inode as a backup does](bugs/idle-chmod-goes-unseen.md) | The operator writes the line |
 | The change removes 600 lines | A text format, access lists as text, and folding a recursive command into a rule are all new | Its first commit adds 1,539 lines outside tests. The gain is one rule and a record that the operator can read |
 
 ## Choices

@@ -19,7 +19,7 @@ waited for. The faulty alone cannot make up the (k+f)/2 refusals that count as "
 - For the same reason a peer that is done, and comes back after the fleet has given it up, stays if it lacks a farewell. It gives way too.
 - On a night when nothing has changed, a reinstalled node that is over ten minutes late finds the fleet gone.
 - A firewall that rejects looks like a closed port. One that drops packets for closed ports keeps a lone rerun waiting.
-- [A clone](bug-clone-strands-original.md) can give the word of an original that is not there.
+- [A clone](bugs/clone-strands-original.md) can give the word of an original that is not there.
 
 **Cost.** One call for each pair, eight at a time. When the design was first tried, 1,000 simulated peers made 518,074 calls and exited 18 s after the last
 `done`, where they had taken 8 s; 120 real ones took 7.1 s for 6.6. Peers with `--linger`, and agents, only answer. A peer that is run again alone exits after

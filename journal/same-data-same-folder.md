@@ -1,6 +1,6 @@
 # The same data stays in the same folder
 
-**Problem.** A new roster, rule or seal makes a new job, and each job had a folder, to which `current` moved. Keeping them all [filled memory](bug-roster-changes-pile-up.md). Keeping the first and the last few
+**Problem.** A new roster, rule or seal makes a new job, and each job had a folder, to which `current` moved. Keeping them all [filled memory](bugs/roster-changes-pile-up.md). Keeping the first and the last few
 took the files from a program that had done `cd -P current`: in the outside checks, after three nodes had joined.
 
 | Option | Outcome |

@@ -55,7 +55,7 @@ the vault; it was not profiled, nor tried with cores for each node.
 
 **`deploy/stage.sbatch` stays as it is.** Beyond staging, it notes which copy each node has while the peer still holds the output, and then
 locks that copy for its command. It also fails the job at the first failed node. `stage` does neither, and a script around it would reopen
-[a mended bug](bug-slurm-job-swaps-running-copy.md). The way on is for `stage` to run the command itself, with its peers holding that lock.
+[a mended bug](bugs/slurm-job-swaps-running-copy.md). The way on is for `stage` to run the command itself, with its peers holding that lock.
 
 ## `get`
 

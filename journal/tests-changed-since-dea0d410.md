@@ -13,7 +13,7 @@ The last two sections are by other readers, and take precedence over the rows ab
 | The planted bugs "a misled peer that keeps its reads" and "its verdicts" | That a simulated fleet notices. A test of one peer's state catches both. | By their author's account the fleet now finishes with either. |
 | `TestItAgreesWithItsTwin` | A verdict on the vouch of an exposed peer whose vote the ledger has dropped. The rest follows the new rule, and is stricter about done. | Without the exception it fails at seed 9 of the checksum rule, where the peer wants such a vouch again. |
 | `TestTheBillForASealThatIsAheadOfItsUploadEnds` (new) | One release's cost for both peers together. Each may now spend that. | Its author saw 124 reads against 120. |
-| `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bug-old-seal-of-links-refused.md). |
+| `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bugs/old-seal-of-links-refused.md). |
 | `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. `TestOnlyAWSItselfIsSparedTimesOfWriting` shows that AWS is spared. |
 | `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` (new) | That the job keeps its ID, so that mirrors share it. | The old form fails. That is the open bug `mirrored-buckets-split-fleet`, which has a marked test. |
 | `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. That is what is left of `midsync-reupload-strands-member`, which has a marked test. |
@@ -24,7 +24,7 @@ The last two sections are by other readers, and take precedence over the rows ab
 | `TestADatasetStartsOnceItsMissingListHasCome` (new) | That an agent takes a `--files-from` that comes late. Another test wants it refused until a restart. | The agent could keep half of such a list. |
 | `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | At most three folders in all. A fourth is allowed if it is a standby. | A release that returns needs one. |
 | `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees` (new) | That a liar under checksums is failed after 3 tries. It gets 36, as under a seal. It now gets no new seed at all, which is stricter. | An upload under checksums may take as many steps as one under a seal. |
-| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` (new) | Anything on a disk with no times of birth, where it now skips. | [The fix](bug-backup-passes-for-rollback.md) went by change times, so a `chown` undid a rollback. It now needs times of birth. |
+| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` (new) | Anything on a disk with no times of birth, where it now skips. | [The fix](bugs/backup-passes-for-rollback.md) went by change times, so a `chown` undid a rollback. It now needs times of birth. |
 | `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes`, `TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` (both new) | 300 chunks, and six members in the first. They have 60, and five. | No reason was given. The old forms pass, but took one to three minutes on a busy machine. |
 | `TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged`, two new rows | The count of walks where folders answer alike and the tree changes. The rows of dea0d410 stand. | No reason was given. The mock times its change by a count of listings, which repeats would move. |
 
@@ -38,8 +38,8 @@ The last two sections are by other readers, and take precedence over the rows ab
 | `TestASealThatComesAfterAStopInMidReadCostsNothingSaved` (new) | It was deleted as a duplicate, but in the other test every answer arrives. It is back. |
 | `TestFieldsHasAllOfAFile` | It allowed a `File` of 112 bytes. It wants 104 again. |
 | `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new), in part | It allowed any four folders for a file that comes and goes. It wants three again, besides one standby. |
-| `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | It wanted two readers in each zone on only four seeds of eight. With [the fix](bug-seats-stay-uneven.md) it wants them on all. |
-| `TestNobodyIsLeftBehind` (new) | At a late seal it ran the members that had left again. With [the fix](bug-late-seal-strands-last-nodes.md) they stay away. |
+| `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | It wanted two readers in each zone on only four seeds of eight. With [the fix](bugs/seats-stay-uneven.md) it wants them on all. |
+| `TestNobodyIsLeftBehind` (new) | At a late seal it ran the members that had left again. With [the fix](bugs/late-seal-strands-last-nodes.md) they stay away. |
 | `TestAStrongerDeclarationReusesOnlyOwnReads` | It bounded reuse only by the peers' own counts of reads. Under the direct rule the vault must now have served each peer each chunk. |
 | `TestARestoredStageOfAnOlderSyncIsNotPublished` | For the same job it checked the copy only after a second run, which could have mended it. It still lets the stray be set aside. |
 | `TestAFileThatMatchedItsChecksumOutlastsAStrongerDeclaration` | It let a whole file of an unfinished copy be kept, and had no such file with wrong bytes. |
@@ -62,7 +62,7 @@ The last two sections are by other readers, and take precedence over the rows ab
 - **Convicts lower no quorum, and exposed peers still vote:** the ledger's and the budget's models, the two tests of a pardon, and the planted bugs about convicts.
 - **An outvoted peer cannot tell whose fault that is:** `TestAMisledPeerThatFailsLeavesNoContestedReadAsSaved` and the helper `refutation` need more votes to reach their failure.
 - **What may be a user's is kept:** `output-planted.txtar`, and `TestARepairWithNoRoomForACopyKeepsTheFilesAccess`, whose old case
-  [is now refused](bug-full-disk-repair-destroys-edit.md).
+  [is now refused](bugs/full-disk-repair-destroys-edit.md).
 - The new job of `TestARestoredStageOfAnOlderSyncIsNotPublished` had demanded that a stray be deleted. Exactly that file must now be set aside.
 - `get-handover.txtar` had demanded status 1 for a malformed address, where the manual says 2.
 - `TestWhereHostsMayLieTheRosterNeverShrinks` had demanded that any wait end the run.
@@ -100,7 +100,7 @@ Unless the fix was undone, an ordinary test now asserts the marked case, with th
 | State | Bugs |
 |---|---|
 | No mark is left | `left-out-seal-rebuys-bucket`, `reused-seal-misses-older-overwrite`, `fuse-seal-refused-by-vault`, `rerun-under-lagging-listing-blends`, `reopened-source-stays-closed`, `mended-mode-passes-for-rejected` |
-| No mark is left, and the tests use stand-ins | `vault-on-squashfs-keeps-old` mounts no image. `pause-outlasts-claim` sets the store's claim by hand, and [its entry](bug-pause-outlasts-claim.md) lists late calls that are not covered |
+| No mark is left, and the tests use stand-ins | `vault-on-squashfs-keeps-old` mounts no image. `pause-outlasts-claim` sets the store's claim by hand, and [its entry](bugs/pause-outlasts-claim.md) lists late calls that are not covered |
 | The mark has moved to a case that still fails | `release-leaves-running-follower`, `midsync-reupload-strands-member`, `third-change-rebuys-own-reads`, `unjudged-saved-is-rebought`, `deleted-version-loses-chmod`, `backup-passes-for-rollback` |
 | The fix was undone, its own tests went with it, and the mark is back | `early-checksums-stick`, `purged-cache-still-fails-fleet` |
 
@@ -146,7 +146,7 @@ These lost their marks, and demand at least what they did: `TestAPageOfASealOutl
 `TestAFollowerFinishesBesideAMemberThatLingersFromBeforeAnUpload`, `TestALateCopyOfAnAnswerDoesNotAnswerTheSameRequestAgain`, and the denial in `TestOneOddAnswerEndsNoGet`.
 
 The reader made three changes itself, so the next section judges those. Two planted bugs follow moved code, and were run and caught. A test's mount moved
-into a helper. And `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` (new) got a mark when [its fix was undone](bug-refetch-in-hook-loses-index.md).
+into a helper. And `TestTheHookRunsAgainIfItsVersionIsFetchedAgainWhileItRuns` (new) got a mark when [its fix was undone](bugs/refetch-in-hook-loses-index.md).
 
 ## Those three, and from 1a8a3d0e to 05b7a836
 

@@ -1,13 +1,13 @@
 # An object's time of writing is part of its version
 
-**Problem.** A gateway can [keep an object's ETag](bug-rewritten-object-keeps-old-bytes.md) when its file is overwritten.
+**Problem.** A gateway can [keep an object's ETag](bugs/rewritten-object-keeps-old-bytes.md) when its file is overwritten.
 Only the time moves, as it does when the same bytes are uploaded again. Only reading every byte tells the two apart.
 
 | Option | Outcome |
 |---|---|
 | Refuse whenever the time moves | It would stop every repeated upload |
 | Every peer reads the whole object | Rejected on paper. A repeated upload costs 800 peers 800 copies |
-| Each member compares its share with its copy | Built first. After an edit of one chunk, two peers of three said done with the old bytes. New peers and followers compared nothing. Its note of times caused [a bug of its own](bug-unwritten-objects-are-reread.md) |
+| Each member compares its share with its copy | Built first. After an edit of one chunk, two peers of three said done with the old bytes. New peers and followers compared nothing. Its note of times caused [a bug of its own](bugs/unwritten-objects-are-reread.md) |
 | The same, and members tell each other | Rejected on paper. To cover crashes and liars it needs the whole protocol again, which is a new job |
 | Drop the old bytes, keep the job's name, and compare times in greetings | Rejected on paper. Old signatures and farewells stay valid, and old bytes come back through a peer that calls the store by another name |
 | Name the job by the time only once that has moved | Rejected on paper. A new peer has seen no move, so it never joins |
@@ -15,10 +15,10 @@ Only the time moves, as it does when the same bytes are uploaded again. Only rea
 
 **Rule.** Outside AWS each object has `Written`. It counts in the job's name, the tag and `File.Same`, unless a seal or the
 operator's hash names the bytes. The store's own sums do not count, as they come from the same record as the ETag.
-Each read is [held to it](bug-midsync-overwrite-gives-blend.md).
+Each read is [held to it](bugs/midsync-overwrite-gives-blend.md).
 
-Under a manifest, an object whose time has moved gets [a time that matches none](bug-restored-object-keeps-bad-release.md).
-A record of dea0d410 has no such time. Its mtime stands in, [unless that is the uploader's](bug-reused-seal-misses-overwrite.md).
+Under a manifest, an object whose time has moved gets [a time that matches none](bugs/restored-object-keeps-bad-release.md).
+A record of dea0d410 has no such time. Its mtime stands in, [unless that is the uploader's](bugs/reused-seal-misses-overwrite.md).
 
 **It replaced** the comparison of shares, its count of reads, two notes of times, and the refusal of unsummed objects.
 
@@ -37,6 +37,6 @@ Both now go by the ETags unless a time has moved: `TestOnlyATimeOfWritingThatIsK
 
 The tester found two more costs, which dea0d410 does not have:
 
-- **midsync-reupload-strands-member,** which is [mended](bug-midsync-reupload-strands-member.md). The same bytes, uploaded in mid-sync, acted as any new release does. A member that
+- **midsync-reupload-strands-member,** which is [mended](bugs/midsync-reupload-strands-member.md). The same bytes, uploaded in mid-sync, acted as any new release does. A member that
   started after them had another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
-- [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md), which is mended.
+- [left-out-seal-rebuys-bucket](bugs/left-out-seal-rebuys-bucket.md), which is mended.

@@ -1,6 +1,6 @@
 # The faults recorded by work that did not land
 
-2027-01-06. Commit 2f3d8c8 followed 0790001, and was turned away because `TestPlanIsBorneOut` failed [now and then](bug-plan-test-fails-busy.md).
+2027-01-06. Commit 2f3d8c8 followed 0790001, and was turned away because `TestPlanIsBorneOut` failed [now and then](bugs/plan-test-fails-busy.md).
 Its tree is in the history as b54cbc4, but its single commits are lost. Read its journal with `git show b54cbc4:journal/README.md`.
 
 **Decision:** its bug fixes are brought over, with their tests. Its features are not: teams and lanes, passes, hashed parts, zones, parallel links, restarts that offer before
@@ -10,26 +10,26 @@ they hash, and its work on speed. Nobody had tested those from outside. This sta
 
 | Fault | Entry |
 |---|---|
-| A checksum's match made the recorded roots sure, whatever lay on the disk. Wrong bytes | [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md) |
-| Bytes with no record were loaded, and the peer stood at 100% for ever | By the mend of [zeros-stall-repair](bug-zeros-stall-repair.md). `TestBytesWithNoRecordDoNotLoad` fails at 0790001 |
+| A checksum's match made the recorded roots sure, whatever lay on the disk. Wrong bytes | [checksum-vouches-for-forgery](bugs/checksum-vouches-for-forgery.md) |
+| Bytes with no record were loaded, and the peer stood at 100% for ever | By the mend of [zeros-stall-repair](bugs/zeros-stall-repair.md). `TestBytesWithNoRecordDoNotLoad` fails at 0790001 |
 | A peer that had lost a file got one piece a second on a quiet night | A finished peer that was fed little has no ration. `TestAPeerThatLostAFileIsServedInFullOnAQuietNight` had not ended after 80 s at 0790001, and took 10 here |
-| Callers used up a starved processor | [callers-use-up-processor](bug-callers-use-up-processor.md) |
-| A wrong checksum was slow to be blamed over long links: seed 128180 | [long-links-delay-blame](bug-long-links-delay-blame.md) |
-| Replayed farewells | [replayed-farewells-strand-peer](bug-replayed-farewells-strand-peer.md), in another way |
-| A visitor could keep the queue of read-backs long | [visitor-thrashes-disk](bug-visitor-thrashes-disk.md) |
-| Two nights of 800 with liars did not end, and steps were long | See [junk-claims-freeze-peer](bug-junk-claims-freeze-peer.md). Their logs were not kept, so that it was their cause is not shown |
-| A patient fleet read the seal many times | [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md) |
-| A fleet that is busy, or slow to start, read more | [late-fleet-reads-more](bug-late-fleet-reads-more.md) |
-| The peak rate outlived the recipes | [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md) |
-| The ceiling could be passed on a second night under a seal | [seal-pages-pass-ceiling](bug-seal-pages-pass-ceiling.md) |
-| A peer read on while its syncs stood still, and paid twice | [slow-sync-pays-twice](bug-slow-sync-pays-twice.md) |
-| A disk that damages everything ran up a bill without end | [failing-disk-endless-bill](bug-failing-disk-endless-bill.md) |
-| An idle agent asked for the sizes of parts at every check | [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md) |
-| Reads, their parts and read-backs were bounded by count, and not in bytes | [large-pieces-pass-memory](bug-large-pieces-pass-memory.md), [slow-disk-fills-memory](bug-slow-disk-fills-memory.md) |
+| Callers used up a starved processor | [callers-use-up-processor](bugs/callers-use-up-processor.md) |
+| A wrong checksum was slow to be blamed over long links: seed 128180 | [long-links-delay-blame](bugs/long-links-delay-blame.md) |
+| Replayed farewells | [replayed-farewells-strand-peer](bugs/replayed-farewells-strand-peer.md), in another way |
+| A visitor could keep the queue of read-backs long | [visitor-thrashes-disk](bugs/visitor-thrashes-disk.md) |
+| Two nights of 800 with liars did not end, and steps were long | See [junk-claims-freeze-peer](bugs/junk-claims-freeze-peer.md). Their logs were not kept, so that it was their cause is not shown |
+| A patient fleet read the seal many times | [patient-fleet-rereads-seal](bugs/patient-fleet-rereads-seal.md) |
+| A fleet that is busy, or slow to start, read more | [late-fleet-reads-more](bugs/late-fleet-reads-more.md) |
+| The peak rate outlived the recipes | [recipes-pace-outlives-them](bugs/recipes-pace-outlives-them.md) |
+| The ceiling could be passed on a second night under a seal | [seal-pages-pass-ceiling](bugs/seal-pages-pass-ceiling.md) |
+| A peer read on while its syncs stood still, and paid twice | [slow-sync-pays-twice](bugs/slow-sync-pays-twice.md) |
+| A disk that damages everything ran up a bill without end | [failing-disk-endless-bill](bugs/failing-disk-endless-bill.md) |
+| An idle agent asked for the sizes of parts at every check | [idle-agent-asks-for-parts](bugs/idle-agent-asks-for-parts.md) |
+| Reads, their parts and read-backs were bounded by count, and not in bytes | [large-pieces-pass-memory](bugs/large-pieces-pass-memory.md), [slow-disk-fills-memory](bugs/slow-disk-fills-memory.md) |
 | The first night of a 40 GB tree took 347 MiB | Probably the same. Run to its end, it [now takes 201](performance-history.md#a-tree-of-40-gb) |
-| A goroutine waited for each file's checksum | [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md) |
+| A goroutine waited for each file's checksum | [waiting-checksums-fill-memory](bugs/waiting-checksums-fill-memory.md) |
 | On XFS a single file shared nothing with its last version | Gone since the handover was rewritten. With 2 MB of 200 changed, `get` took 3 MB more of the disk, where 0790001 took 191. Run by hand; no test has clones |
-| The simulator's checker worked out the credit for other pieces than the core | [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md) |
+| The simulator's checker worked out the credit for other pieces than the core | [sweep-reports-false-overspend](bugs/sweep-reports-false-overspend.md) |
 
 ## Never in 0790001
 
@@ -63,7 +63,7 @@ These came with its features. Their tests are brought over where they fit, and p
 
 - A member can learn what last night's copy held. That is how recipes work, and [security.md](../docs/design/security.md#assumptions-that-matter) now says so.
 - The digest's values take 256 bytes for each piece, which matters only far beyond 40 GB.
-- The wiretap left out the pages of a seal, and a test once saw no forgery for that reason. It came again, and [is mended](bug-wiretap-test-sees-no-forgery.md).
+- The wiretap left out the pages of a seal, and a test once saw no forgery for that reason. It came again, and [is mended](bugs/wiretap-test-sees-no-forgery.md).
 
 ## Tests that were owed
 

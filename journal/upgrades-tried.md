@@ -13,7 +13,7 @@ peer's chunks. The new build (51a01f6f, and 3e395454 for the later half) then to
 
 Three fleets first failed by the trial's own mistake, which gave an agent `--sha256`, and were run again with `--checksums`.
 
-**d013375 needs three steps,** which [the manual](../docs/upgrading/from-d013375.md) now gives. Its roster has no seed, its seals cannot be read, and its records [name no object](packs.md). An agent waits for a new seal.
+**d013375 needs three steps,** which [the manual](../CHANGELOG.md#0790001) now gives. Its roster has no seed, its seals cannot be read, and its records [name no object](packs.md). An agent waits for a new seal.
 With the steps, six fleets read nothing again. A seventh did, as it must, since it also went from `--faults crash` to `byzantine` with no seal. 0790001 and 991d55c read such a copy again too.
 
 **Commands.** Every command and flag of 0790001 and 991d55c still exists. The 36 command-line scripts of 991d55c were run against the new program, with `METE_FAULTS=crash`, and 33 passed. The other three stopped at their first difference:

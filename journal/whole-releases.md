@@ -8,7 +8,7 @@ passes.
 
 | Rule | Where | Cost |
 |---|---|---|
-| 1. A file leaves the copy only when the vault says that it is gone. A seal that is not in doubt says so, [unless it only repeats the listing](bug-vaults-seal-drops-unmounted-disk.md), and so does a listing that would have shown the file. Otherwise the vault is asked | `resolve.checkDropped` | A `HEAD` for each file or folder that leaves an index |
+| 1. A file leaves the copy only when the vault says that it is gone. A seal that is not in doubt says so, [unless it only repeats the listing](bugs/vaults-seal-drops-unmounted-disk.md), and so does a listing that would have shown the file. Otherwise the vault is asked | `resolve.checkDropped` | A `HEAD` for each file or folder that leaves an index |
 | 2. A marker vouches only for what was the same before and after it was seen | `resolve.checkMarker` | One more fetch of the list |
 | 3. What is not selected is never compared, awaited or asked about | `Terms.listWanted`, `backend.WithWanted` | The folders that checksums name may be listed |
 | 4. A version counts only where and when it was given | `job.Spec.Origin`, `Answer.Lag`, `checkLagging` | `--canonical` for mirrors whose ETags are counters; 1.2 s for an unhashed read from lighttpd |

@@ -52,11 +52,11 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	// work. Turn it on where all such files can be made again, as a hook's indexes can. See journal/output-folder.md.
 	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "delete files that mete did not make along with an old copy, rather than keep them")
 	// Spares buying again what a run with no sum had saved, before a file failed a hash that you gave. Off, since that hash may have been right,
-	// and the saved part damaged. Give it when a run asks for it, and you know the hash for a slip. See journal/bug-older-damage-outlives-hash.md.
+	// and the saved part damaged. Give it when a run asks for it, and you know the hash for a slip. See journal/bugs/older-damage-outlives-hash.md.
 	f.BoolVar(&p.policy.HashWasWrong, "hash-was-wrong", false, "keep what was saved before a file failed a hash that is now left out; if that hash was right, the copy may be damaged")
 	// Finds a crafted change that kept a file's stamp and, under the crash rule, its roots. Off, since the last pass finds rot anyway;
 	// what it adds to that pass was not measured. Turn it on if you distrust who can write to the disk. See
-	// journal/bug-rotten-copy-called-done.md.
+	// journal/bugs/rotten-copy-called-done.md.
 	f.BoolVar(&p.rehash, "rehash", false, "work out the digest and checksum of untouched files afresh; every byte is read and held to its recorded hash in any case")
 	// Spares reading from the vault what a copy on this machine has. Off, since mete cannot know of such a copy. See journal/reusing-a-folder.md.
 	f.StringArrayVar(&p.policy.Reuse, "reuse", nil, "take from this `folder`, such as an rsync copy, whatever a seal or a hash proves; it is never changed; may be repeated")

@@ -78,13 +78,13 @@ unless --trust-mtime is given.`,
 	// it when you seal each night. See journal/seal-format.md.
 	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
 	// Off by default, since the new seal would vouch for old bytes wherever a change keeps its mtime. It spares reading
-	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bug-kept-etag-hides-change.md.
+	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bugs/kept-etag-hides-change.md.
 	f.BoolVar(&s.trustMtime, "trust-mtime", false, "with --reuse, take a file for unchanged by an ETag that is only mtime and size; only if every change gets a new mtime")
 	// Off by default, since damage on the way could then be sealed in. It gains no speed. Turn it on
-	// for a vault whose ETags or CRCs are wrong. See journal/bug-seal-keeps-flipped-bit.md.
+	// for a vault whose ETags or CRCs are wrong. See journal/bugs/seal-keeps-flipped-bit.md.
 	f.BoolVar(&s.skipWeak, "skip-weak-checksums", false, "check no ETag or CRC, for a vault that gets them wrong")
 	// Off by default, since a denial that passes would leave a file out of every copy. It gains no speed. Turn it on
-	// for a vault that follows no links, or is meant to deny some. See journal/bug-denied-link-leaves-seal.md.
+	// for a vault that follows no links, or is meant to deny some. See journal/bugs/denied-link-leaves-seal.md.
 	f.BoolVar(&s.skipDenied, "skip-denied-links", false, "with --from, leave out the files behind links that the vault denies, as one that follows no links does; a passing denial then loses them too")
 	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no sum twice: always, never, or auto, which is over plain HTTP from another machine")
 	f.StringSliceVar(&s.allow, "allow", nil, "waive the guards of these `kinds`, as for get; only mirror bears on a seal, which may then mix two releases")

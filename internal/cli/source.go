@@ -18,7 +18,7 @@ func (s *sourceFlags) register(f *pflag.FlagSet) {
 	// two paths hold one dataset. Give it where you do. See journal/which-object.md.
 	f.StringVar(&s.options.Canonical, "canonical", "", "the data's usual `path`, such as /pub/ref/ or //HOST/pub/ref/, if this URL is a mirror that has it under another")
 	// Lets a tree be synced from a server that minds a query, or through a cache that ignores it; it gains no speed. Off, since a cache may keep
-	// each folder's listing from another release. Give it where none does, or with --rule seal. See journal/bug-fresh-listing-falls-back-to-cache.md.
+	// each folder's listing from another release. Give it where none does, or with --rule seal. See journal/bugs/fresh-listing-falls-back-to-cache.md.
 	f.BoolVar(&s.options.TrustCache, "trust-cache", false, "ask for a tree's listings and marker without ?mete-fresh, for a server that minds that; a cache that keeps them can then mix two releases")
 	// Lets servers with ETags of their own, or none, serve one job; it gains no speed. Off, since a file that changes in mid-sync then shows
 	// only when its hash fails, after it was paid for. Give it where the refusal advises it. See journal/ordinary-sources.md.

@@ -8,7 +8,7 @@ import (
 
 // Mirrors may give the same bytes other ETags. So may a mirror that is behind, whose pieces would fail the
 // whole fleet's hashes. A job's name therefore has the ETags, until that is found to leave every peer waiting.
-// See journal/bug-mirrors-mtimes-split-fleet.md.
+// See journal/bugs/mirrors-mtimes-split-fleet.md.
 
 // MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
 func (s *Spec) MayUnite() bool {

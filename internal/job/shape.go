@@ -8,7 +8,7 @@ import (
 )
 
 // A tree's shape is its folders, links and modes. No piece depends on the shape, so peers that have listed different
-// shapes still work together, and each publishes its own. See journal/bug-excluded-file-splits-gets.md.
+// shapes still work together, and each publishes its own. See journal/bugs/excluded-file-splits-gets.md.
 
 // FleetID names the job between peers: in every greeting, signature and reader order. It covers the plain files
 // and the fleet's terms, and leaves out the shape. So two peers of one job may number their Files differently.

@@ -10,7 +10,7 @@ import (
 )
 
 // Off, since a smaller night of the same kind always runs. Give it after a change to the visits. See
-// journal/bug-long-links-delay-blame.md.
+// journal/bugs/long-links-delay-blame.md.
 var longLinks = flag.Bool("long-links", false, "also play the night of seed 128180, which takes minutes")
 
 // It takes a quorum for every piece to blame the checksum, with the faulty silent and six seconds to a round trip.

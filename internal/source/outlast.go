@@ -16,7 +16,7 @@ const sameTimeLasts = 2 * time.Second
 
 // An outlaster holds a listing back until none of the objects that only their time guards can be written again under that time.
 // The backends wait if such a time looks recent. But a gateway's clock need not be that of its disk, so this compares no clocks.
-// See journal/bug-gateway-clock-hides-overwrite.md.
+// See journal/bugs/gateway-clock-hides-overwrite.md.
 type outlaster struct {
 	sumsWaived bool
 	outlasted  atomic.Uint64 // the sum of those objects in the last listing

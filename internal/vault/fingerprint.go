@@ -13,7 +13,7 @@ import (
 )
 
 // This file gives a version to a file whose times prove nothing, by hashing its bytes.
-// See journal/bug-vault-on-squashfs-keeps-old.md.
+// See journal/bugs/vault-on-squashfs-keeps-old.md.
 
 // fingerprintBlock is the number of bytes behind each hash of a fingerprint.
 const fingerprintBlock = 16 << 10

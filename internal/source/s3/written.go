@@ -19,7 +19,7 @@ import (
 
 // A store may list another time of writing than it serves: by habit, or because its listing lags behind an overwrite.
 // Nothing tells the two apart. So where no sum would catch a blend, an object's version has the time that is served.
-// See journal/bug-rerun-under-lagging-listing-blends.md.
+// See journal/bugs/rerun-under-lagging-listing-blends.md.
 
 // timeSamples is how many small objects are asked about, to learn whether a store serves the times that it lists.
 const timeSamples = 16

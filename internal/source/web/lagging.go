@@ -11,7 +11,7 @@ import (
 )
 
 // A server may list one version of a file and serve an older one, from a mirror or a cache. This file
-// finds such files, and those for which the index cannot tell. See journal/bug-lagging-mirror-mixes-releases.md.
+// finds such files, and those for which the index cannot tell. See journal/bugs/lagging-mirror-mixes-releases.md.
 
 // lagFindings collects what the HEADs of one listing show.
 type lagFindings struct {

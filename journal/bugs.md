@@ -1,829 +1,0 @@
-# Bugs
-
-Each entry says how the bug showed, who found it, its cause, the fix, what that cost, and the test. The first 97 were found in 0790001 by
-outside tests, and are here worst first. A bug with no mark is mended, and its entry names any limit of the mend.
-
-| Mark | Meaning |
-|---|---|
-| open, open in part | It is among the [open issues](../docs/known-issues.md#open-issues). |
-| see assumption | What remains of it falls under that [assumption](../docs/known-issues.md#assumptions). |
-| a safe stop remains | In the case that remains, mete stops or waits, and [its message](../docs/errors.md#messages) names the way on. |
-
-**What keeps work from landing**
-- [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
-- [wiretap-test-sees-no-forgery](bug-wiretap-test-sees-no-forgery.md): A test of the wiretap failed now and then under a seal
-
-**`done` is said of bytes that the disk does not hold**
-- [rotten-copy-called-done](bug-rotten-copy-called-done.md): A file that had rotted since an earlier night was called done
-- [disk-damage-is-published](bug-disk-damage-is-published.md): What the disk had really stored was never checked
-- [btrfs-rot-never-repaired](bug-btrfs-rot-never-repaired.md): On btrfs one flipped bit made every later run fail
-- [fuse-disk-never-synced](bug-fuse-disk-never-synced.md): On a FUSE disk a tree was published with nothing synced
-- [restore-publishes-partial-file](bug-restore-publishes-partial-file.md): After a restore from backup, a half-written file went into an exact copy
-- [case-clash-says-done](bug-case-clash-says-done.md): On a disk that ignores case, the second run said done with a file missing
-- [damaged-copy-exits-zero](bug-damaged-copy-exits-zero.md): `get` exited with 0 while it knew that its copy was damaged
-
-**The copy is not one version of the vault**
-- [stale-cache-mixes-tree](bug-stale-cache-mixes-tree.md): A stale cache gave a tree with files of two releases
-- [denied-hidden-file-is-dropped](bug-denied-hidden-file-is-dropped.md): A hidden file that the vault denied was deleted from the copy
-- [mix-before-seal-arrives](bug-mix-before-seal-arrives.md): An agent switched to a mix of two releases before the seal came
-- [new-seal-goes-unread](bug-new-seal-goes-unread.md): A new seal with the old one's mtime and size was never read
-- [overwrite-blends-two-versions](bug-overwrite-blends-two-versions.md): A file that was overwritten in place was published as a blend
-- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (see assumption A1)
-- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (see assumption A1)
-- [twin-datasets-mix](bug-twin-datasets-mix.md): two datasets with equal paths, sizes and ETags mixed their bytes
-- [damaged-standby-is-shown](bug-damaged-standby-is-shown.md): an agent switched to a standby that shared a damaged file
-- [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
-- [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
-- [empty-head-empties-copy](bug-empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
-- [long-answer-is-trusted](bug-long-answer-is-trusted.md): An answer that was not its range was taken for it
-
-**A forgery is accepted**
-- [small-fleet-trusts-liar](bug-small-fleet-trusts-liar.md): A small fleet believed every peer under --faults byzantine
-- [known-readers-forge-copy](bug-known-readers-forge-copy.md): Liars who chose their places forged every copy
-- [direct-rule-reads-nothing](bug-direct-rule-reads-nothing.md): `--rule direct` reused what peers had sent
-
-**What was saved is thrown away**
-- [stale-seal-discards-saved](bug-stale-seal-discards-saved.md): A seal that went stale in mid-sync cost all that was saved under it
-- [one-slip-wipes-saved](bug-one-slip-wipes-saved.md): One wrong command, stopped at once, wiped an unfinished sync
-- [read-error-clears-record](bug-read-error-clears-record.md): One failed read of the record was taken for no record
-- [open-error-drops-saved](bug-open-error-drops-saved.md): Running out of descriptors made a peer forget saved pieces
-- [refusal-erases-receipt](bug-refusal-erases-receipt.md): A run while the copy was away made mete disown it
-- [second-change-loses-saved](bug-second-change-loses-saved.md): Saved pieces survived one new job, but not a second
-- [second-rollover-rereads-saved](bug-second-rollover-rereads-saved.md): Two new versions in one sync cost saved chunks of an unchanged file
-- [new-job-undoes-repair](bug-new-job-undoes-repair.md): A new job preferred a damaged file to its saved repair
-- [forged-piece-erases-saved](bug-forged-piece-erases-saved.md): A liar's piece was written over saved chunks
-- [large-tree-record-unreadable](bug-large-tree-record-unreadable.md): The record of a very large tree could not be read back
-- [dead-copy-fills-disk](bug-dead-copy-fills-disk.md): A new job reserved its room before the dead one gave any back
-
-**A finished copy, or a user's file, is changed**
-- [late-seal-deletes-copy](bug-late-seal-deletes-copy.md): A late seal made `get` replace a tree that it had called done
-- [root-truncates-any-file](bug-root-truncates-any-file.md): A user who could write to an agent's folder could have a root agent empty any file
-- [late-seal-drops-index](bug-late-seal-drops-index.md): After a late seal, `current` lost the index that the hook had built
-- [same-etag-skips-hook](bug-same-etag-skips-hook.md): New bytes under an old ETag ran no hook, and pruned nothing
-- [rollback-skips-hook](bug-rollback-skips-hook.md): After a rollback the hook did not run
-- [backup-made-read-only](bug-backup-made-read-only.md): `get` changed the mode of a user's own hard link
-
-**The tools say what is false**
-- [status-hides-failed-peers](bug-status-hides-failed-peers.md): `mete status` showed peers that had failed as working
-- [verify-blames-sound-copy](bug-verify-blames-sound-copy.md): `mete verify` reported damage in a sound copy if a sync ended while it read
-- [verify-fails-intact-copy](bug-verify-fails-intact-copy.md): `mete verify DIR/current` failed if the dataset had an entry called `current`
-- [verify-fails-running-sync](bug-verify-fails-running-sync.md): `mete verify` could make a running sync fail
-- [flip-blames-sound-seal](bug-flip-blames-sound-seal.md): One damaged read had a sound seal blamed
-- [dossier-forges-verdict](bug-dossier-forges-verdict.md): A liar's dossier could write its own verdict on the terminal
-- [plan-overstates-reuse](bug-plan-overstates-reuse.md): mete plan counted files as held that would be read
-
-**Crashes**
-- [agent-leaks-every-night](bug-agent-leaks-every-night.md): An agent kept every past night in memory
-- [done-agent-panics](bug-done-agent-panics.md): An agent that was done panicked when its disk filled, and systemd left it down
-- [slow-disk-fills-memory](bug-slow-disk-fills-memory.md): When the disk was slow, the backstop read on and kept all of it in memory
-- [large-chunk-panics](bug-large-chunk-panics.md): With chunks of 8 MiB, every peer panicked at its first spot check
-
-**The fleet leaves a peer behind, or never leaves**
-- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells (a safe stop remains)
-- [farewell-before-saved](bug-farewell-before-saved.md): A peer said farewell before its copy was saved
-- [mended-vault-strands-peer](bug-mended-vault-strands-peer.md): After a failed checksum, the next run left a late peer behind
-- [slurm-strands-slow-node](bug-slurm-strands-slow-node.md): One node that stalled for a minute hung a Slurm job
-- [done-peer-never-exits](bug-done-peer-never-exits.md): A peer that missed the end never exited, and blocked every later night
-- [replayed-farewells-strand-peer](bug-replayed-farewells-strand-peer.md): A liar could replay an earlier run's farewells
-- [advised-overdraft-too-small](bug-advised-overdraft-too-small.md): The advised `--overdraft` was too small
-
-**A peer waits for good on a vault that would answer**
-- [throttled-listing-never-ends](bug-throttled-listing-never-ends.md): A vault that throttles by refusing could never be listed
-- [slow-listing-never-ends](bug-slow-listing-never-ends.md): A slow HEAD or listing was given up and begun again for ever
-- [marker-hides-expired-token](bug-marker-hides-expired-token.md): An agent whose token was renewed while the marker was missing never synced again
-- [s3-token-never-renewed](bug-s3-token-never-renewed.md): On S3 a renewed credentials file was never read
-- [refused-seal-strands-peer](bug-refused-seal-strands-peer.md): One refused request for the seal left a peer in a job of its own
-- [get-awaits-replaced-version](bug-get-awaits-replaced-version.md): `get` waited for ever on a version that the vault no longer had
-- [failed-agents-never-retry](bug-failed-agents-never-retry.md): Agents whose checksum had failed never tried again while a peer was down
-- [unserved-file-lists-forever](bug-unserved-file-lists-forever.md): A file that was listed but not served had the tree listed for ever
-- [dot-marker-never-seen](bug-dot-marker-never-seen.md): An agent never saw a marker that starts with a dot
-
-**A peer all but stops**
-- [junk-claims-freeze-peer](bug-junk-claims-freeze-peer.md): Junk claims all but froze a peer
-- [liar-jams-rate-limits](bug-liar-jams-rate-limits.md): A liar that called again and again stopped a peer with a rate limit
-- [liars-starve-late-peer](bug-liars-starve-late-peer.md): Liars that gave early kept a late peer on a drip for hours
-- [wiped-peer-crawls](bug-wiped-peer-crawls.md): A peer that was fed a drip from its start never looked elsewhere
-- [zeros-stall-repair](bug-zeros-stall-repair.md): A file that was cut short was never repaired if a lost piece was all zeros
-
-**Holes**
-- [removed-key-still-served](bug-removed-key-still-served.md): An agent went on serving a key that had left the roster
-- [dropped-key-comes-back](bug-dropped-key-comes-back.md): A host that `fleet init` had dropped got its old key back
-- [metrics-callers-kill-sync](bug-metrics-callers-kill-sync.md): Anyone who could reach `--metrics` could end the sync
-- [mistyped-secret-is-logged](bug-mistyped-secret-is-logged.md): Two small slips put the vault's password in the log
-
-**The bill**
-- [failing-disk-endless-bill](bug-failing-disk-endless-bill.md): On a disk that could not give back what it was given, a peer bought the same pieces without end
-- [long-night-overspends](bug-long-night-overspends.md): A night of over two hours spent each peer's whole credit
-- [marker-makes-seal-stale](bug-marker-makes-seal-stale.md): A marker that was written last made every seal stale
-- [late-seal-resets-ceiling](bug-late-seal-resets-ceiling.md): A late seal or a new seed started the count of reads again
-- [seal-table-passes-max-reads](bug-seal-table-passes-max-reads.md): A seal's reads were not held to --max-reads
-- [seal-pages-pass-ceiling](bug-seal-pages-pass-ceiling.md): A seal's table that came page by page let a peer pass its ceiling
-- [plan-guesses-seal-pieces](bug-plan-guesses-seal-pieces.md): mete plan guessed what was in a seal
-- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that (see assumption A5)
-- [nudges-multiply-listings](bug-nudges-multiply-listings.md): One liar could have a changing tree listed twice in each `--settle`
-- [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md): The core and the simulator counted a mixed tree's pieces differently
-
-**Memory and load**
-- [large-pieces-pass-memory](bug-large-pieces-pass-memory.md): With pieces of some megabytes, peers took two to three times the promised memory
-- [roster-changes-pile-up](bug-roster-changes-pile-up.md): Each change of the roster left an agent one more folder
-- [closed-links-fill-memory](bug-closed-links-fill-memory.md): One liar could make a peer keep thousands of closed links
-- [visitor-thrashes-disk](bug-visitor-thrashes-disk.md): One visitor could keep a peer reading its disk flat out
-
-**An operator cannot go on, or is left with a second copy**
-- [slurm-jobs-swap-rosters](bug-slurm-jobs-swap-rosters.md): Two Slurm jobs that started together got each other's roster
-- [damaged-seal-is-kept](bug-damaged-seal-is-kept.md): A seal that arrived damaged was called damaged for good
-- [unchecked-peer-spoils-retry](bug-unchecked-peer-spoils-retry.md): A peer that could not see a file's sum spoilt the second try
-- [out-dot-blocks-itself](bug-out-dot-blocks-itself.md): With `--out .`, mete put state inside its own output
-- [moved-copy-is-set-aside](bug-moved-copy-is-set-aside.md): A copy that was moved or touched in mid-sync was set aside whole
-- [upgrade-sets-copy-aside](bug-upgrade-sets-copy-aside.md): A tree that an early release had synced was set aside whole
-- [downgrade-blames-liars](bug-downgrade-blames-liars.md): After a step back to d013375, agents said that too many peers lie
-
-**The bill with liars and no hash**
-- [quorum-reads-many-shares](bug-quorum-reads-many-shares.md): With liars and no hash, a quiet night costs many shares (open)
-
-**Found while those were mended,** some of them caused by a mend
-- [adversary-test-races](bug-adversary-test-races.md): A test of real fleets wanted a conviction that is not always due
-- [agent-confirms-by-cached-listing](bug-agent-confirms-by-cached-listing.md): Behind a cache an agent failed each release that added a file, and bought it again
-- [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
-- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly
-- [agent-trusts-planted-state](bug-agent-trusts-planted-state.md): An agent published bytes that another user had planted beside its folder
-- [blip-sticks-hidden-marker](bug-blip-sticks-hidden-marker.md): One refusal of a hidden marker stopped an agent until the next release
-- [btrfs-stays-full](bug-btrfs-stays-full.md): On btrfs the disk stayed full after room had been made
-- [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
-- [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal (see assumption A1)
-- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend (see assumption A1)
-- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added (see assumption A1)
-- [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
-- [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
-- [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
-- [changed-file-proves-charge](bug-changed-file-proves-charge.md): `evidence check` proved a charge against an honest peer, once the file had changed under its ETag
-- [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md): A checksum's match could make a false root sure
-- [clone-resolves-to-itself](bug-clone-resolves-to-itself.md): A clone whose roster name led to itself spoke for its paused original
-- [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original
-- [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
-- [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file
-- [borrowed-read-passes-for-sealed](bug-borrowed-read-passes-for-sealed.md): A read that went round borrowed chunks passed for one that the seal had confirmed
-- [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
-- [cut-listing-is-fatal](bug-cut-listing-is-fatal.md): A listing that was cut off behind a proxy ended the run
-- [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
-- [default-acl-breaks-links](bug-default-acl-breaks-links.md): Under a default access list an agent copied every renamed file
-- [deleted-lock-jams-agent](bug-deleted-lock-jams-agent.md): An agent whose lock had been deleted never started
-- [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
-- [denied-link-leaves-seal](bug-denied-link-leaves-seal.md): A passing denial left a file behind a link out of the seal
-- [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
-- [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
-- [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
-- [jotted-repair-keeps-flip](bug-jotted-repair-keeps-flip.md): A damaged repair that was only jotted down outlived its sum
-- [seal-job-launders-remnants](bug-seal-job-launders-remnants.md): A seal job in between vouched for chunks that it had only borrowed
-- [kill-forgets-failed-hash](bug-kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
-- [wrong-command-rejudges-seed](bug-wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
-- [rot-and-first-hash-rebuy](bug-rot-and-first-hash-rebuy.md): One damaged byte and a first hash cost the whole file
-- [rot-and-change-pay-twice](bug-rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (see assumption A1)
-- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (see assumption A1)
-- [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
-- [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open
-- [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
-- [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
-- [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job
-- [failed-hash-is-forgotten](bug-failed-hash-is-forgotten.md): Bytes that had failed a hash were called done once that was gone
-- [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
-- [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
-- [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
-- [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (see assumption A1)
-- [s3-page-ends-listing](bug-s3-page-ends-listing.md): On S3, a maintenance page ended a listing early
-- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (see assumption A1)
-- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
-- [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
-- [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (see assumption A1)
-- [loose-name-refuses-small-file](bug-loose-name-refuses-small-file.md): A sound file of up to 1 MiB was refused as a maintenance page
-- [dead-backend-passes-for-444](bug-dead-backend-passes-for-444.md): With `--skip-unfit-seal`, one dead backend of two passed for a denial
-- [slow-clock-passes-for-cache](bug-slow-clock-passes-for-cache.md): A vault whose clock was slow was refused behind a sound proxy
-- [aged-listing-stalls-reads](bug-aged-listing-stalls-reads.md): Behind a cache that ignores the query, `get` began and then stood still
-- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale
-- [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
-- [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
-- [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
-- [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
-- [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
-- [hang-up-on-dot-names-hangs](bug-hang-up-on-dot-names-hangs.md): A server that hung up on names with a dot was asked for ever
-- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever (a safe stop remains)
-- [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
-- [hidden-link-makes-seal-stale](bug-hidden-link-makes-seal-stale.md): A checksum for a hidden link to another disk made every seal stale
-- [hook-files-not-synced](bug-hook-files-not-synced.md): A hook's success was made durable, and its files were not
-- [hook-reruns-for-passing-file](bug-hook-reruns-for-passing-file.md): A file that passes away after the hook had it run again at every restart
-- [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
-- [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
-- [inherited-flip-is-signed](bug-inherited-flip-is-signed.md): A sealed job's single read was inherited by the checksum rule, and signed
-- [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
-- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished (a safe stop remains)
-- [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
-- [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
-- [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
-- [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy
-- [known-readers-beat-checksum](bug-known-readers-beat-checksum.md): Liars who chose their places had a true checksum blamed
-- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
-- [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
-- [latin1-url-rereads](bug-latin1-url-rereads.md): If a path was not UTF-8, every unchanged file was bought again
-- [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (see assumption A3)
-- [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
-- [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
-- [local-peer-launders-flip](bug-local-peer-launders-flip.md): A peer with a safe way to the vault handed an unchecked flip back to the fleet
-- [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed (open)
-- [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
-- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (a safe stop remains)
-- [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
-- [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (a safe stop remains)
-- [canonical-trusts-kept-redirect](bug-canonical-trusts-kept-redirect.md): With `--canonical`, a redirect that a cache had kept vouched for a marker
-- [signed-redirect-hides-marker](bug-signed-redirect-hides-marker.md): An agent never saw a hidden marker where nginx redirects files to signed URLs
-- [redirect-outage-spends-ceiling](bug-redirect-outage-spends-ceiling.md): An outage of the store behind a redirect used up `--max-reads`
-- [seal-misses-folder-group](bug-seal-misses-folder-group.md): A seal did not get the group that its folder hands down
-- [slurm-export-loses-path](bug-slurm-export-loses-path.md): A Slurm job always failed under `sbatch --export`, or where a task prolog prints
-- [slurm-hidden-nodes-fail](bug-slurm-hidden-nodes-fail.md): A Slurm job always failed if its nodes were only in a hidden partition
-- [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
-- [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
-- [minio-copy-fails-crc](bug-minio-copy-fails-crc.md): An object that MinIO had copied and compressed failed its CRC
-- [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
-- [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
-- [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing (a safe stop remains)
-- [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release has narrowed is never widened again
-- [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
-- [new-key-goes-unread](bug-new-key-goes-unread.md): An agent never took up a new key unless the roster changed too
-- [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
-- [new-secret-ends-get](bug-new-secret-ends-get.md): A new secret for the same key ended `get`
-- [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
-- [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
-- [offers-close-link](bug-offers-close-link.md): The offers of millions of pieces closed each new link
-- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited
-- [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
-- [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
-- [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
-- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's
-- [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
-- [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
-- [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (a safe stop remains)
-- [oversized-seal-pieces](bug-oversized-seal-pieces.md): A seal whose pieces are larger than a share cost many shares
-- [listed-seal-is-missed](bug-listed-seal-is-missed.md): On S3, one wrong answer for the seal left a copy without its links
-- [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (see assumption A1)
-- [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
-- [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
-- [plan-prints-negative-time](bug-plan-prints-negative-time.md): `mete plan` gave a negative time for a night of centuries
-- [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
-- [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
-- [proxy-cache-keeps-hidden-marker](bug-proxy-cache-keeps-hidden-marker.md): Behind `proxy_cache` a removed marker vouched for half an upload
-- [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
-- [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
-- [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
-- [refetch-passes-for-finished](bug-refetch-passes-for-finished.md): A copy that was being fetched again was believed as if it were finished
-- [refilled-peer-never-exits](bug-refilled-peer-never-exits.md): A reinstalled node that was refilled from part of the fleet never exited
-- [refused-notice-counts-as-given](bug-refused-notice-counts-as-given.md): A notice that reached nobody counted as given
-- [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result
-- [rekey-panics-sealed-agent](bug-rekey-panics-sealed-agent.md): An agent that could not load its files panicked at its next check of the seal
-- [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
-- [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
-- [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
-- [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
-- [refused-part-size-fails-sum](bug-refused-part-size-fails-sum.md): One refused request for a part's size made a sound copy fail its sum
-- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads
-- [restarted-last-server-leaves](bug-restarted-last-server-leaves.md): A last server that was restarted left a member that it had been serving
-- [restless-vault-shows-done](bug-restless-vault-shows-done.md): An agent whose vault never stood still showed as done
-- [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
-- [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
-- [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
-- [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases (see assumption A1)
-- [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
-- [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
-- [role-outage-ends-get](bug-role-outage-ends-get.md): An outage at the start was taken for a denial, if the keys came from a role
-- [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
-- [rollback-reopens-copy](bug-rollback-reopens-copy.md): A rollback gave back access that had been revoked
-- [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
-- [scrub-misses-appended-file](bug-scrub-misses-appended-file.md): The scrub did not see that a file had grown
-- [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted
-- [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
-- [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal
-- [rerun-at-ceiling-fails](bug-rerun-at-ceiling-fails.md): A rerun of a finished job failed once --max-reads was used up
-- [late-seal-fails-capped-get](bug-late-seal-fails-capped-get.md): A `get` with no read left for a late seal failed, where it should wait
-- [chunk-size-sets-seal-aside](bug-chunk-size-sets-seal-aside.md): A mistyped --chunk-size set a fresh seal aside, and a blend of two versions was called done
-- [session-lapse-ends-get](bug-session-lapse-ends-get.md): A sync that outlasted its role's session ended as denied
-- [unpacked-single-file-rebuys](bug-unpacked-single-file-rebuys.md): A single file that a hook consumed was bought again
-- [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
-- [s3-key-misses-checksum](bug-s3-key-misses-checksum.md): `--checksums` was refused for a single S3 key with `#`, `?` or `%`
-- [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads
-- [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
-- [sealed-link-hides-other-bytes](bug-sealed-link-hides-other-bytes.md): A sealed link stood for other bytes than the vault served there
-- [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
-- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
-- [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link
-- [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
-- [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
-- [skip-flag-stops-at-denied-seal](bug-skip-flag-stops-at-denied-seal.md): `--skip-unfit-seal` did not get past a denied seal on a later night
-- [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
-- [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
-- [slurm-tasks-start-two-peers](bug-slurm-tasks-start-two-peers.md): A Slurm job with several tasks a node always failed
-- [slurm-array-task-stalls](bug-slurm-array-task-stalls.md): Each task of a Slurm array stalled for 95 s before its command
-- [slurm-release-fails-reading-job](bug-slurm-release-fails-reading-job.md): A release that came while a node read failed its Slurm job
-- [slurm-late-signal-kills-command](bug-slurm-late-signal-kills-command.md): The signal that was to stop the peers cut a Slurm job's command short
-- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
-- [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
-- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
-- [slurm-same-version-refused](bug-slurm-same-version-refused.md): A second Slurm job was refused though the data had not changed
-- [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
-- [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
-- [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
-- [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
-- [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md): A peer that was stopped after it had found the hash wrong kept the others from exiting
-- [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting
-- [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
-- [skewed-head-is-denied](bug-skewed-head-is-denied.md): On S3, a wrong clock had a single object denied
-- [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (a safe stop remains)
-- [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended
-- [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
-- [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list
-- [timed-out-notice-is-dropped](bug-timed-out-notice-is-dropped.md): A parting notice to a silent member was given up
-- [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
-- [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
-- [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
-- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (see assumption A5)
-- [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
-- [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md): A hook that unpacked the data in place had it bought again
-- [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
-- [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
-- [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
-- [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
-- [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md): `mete verify` failed with a raw error as the next `get` began
-- [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion
-- [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
-- [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
-- [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
-- [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
-- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
-- [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
-- [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
-- [no-liars-job-rebuys-under-seal](bug-no-liars-job-rebuys-under-seal.md): Under `--liars 0`, a late seal had saved chunks bought again
-- [newer-seal-called-stale](bug-newer-seal-called-stale.md): A single file's seal that was newer than the listing was taken for stale
-- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (see assumption A5)
-- [empty-files-keep-disk-full](bug-empty-files-keep-disk-full.md): A dead job whose empty files had used up the inodes was never cleared away
-- [dirty-pages-pass-for-mapped](bug-dirty-pages-pass-for-mapped.md): A copy that had just been restored was taken for mapped, and was left on the disk twice
-- [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
-- [overdraft-advice-falls-short](bug-overdraft-advice-falls-short.md): The advised `--overdraft` was too small once a read had been retried
-- [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished
-- [stale-tree-blames-again](bug-stale-tree-blames-again.md): After a stale cache, a tree's rerun blamed a sound hash again
-- [vault-outage-ages-seed](bug-vault-outage-ages-seed.md): An outage of the vault at the start of a night made the seed old (open in part)
-- [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again
-- [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync
-- [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md): An agent began a job under a seed that the operator had replaced
-- [withdrawn-seed-runs-on](bug-withdrawn-seed-runs-on.md): An agent went on under a seed that the operator had replaced
-- [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md): A peer's own reads kept its visits too short for long links
-- [silent-convict-left-behind](bug-silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds
-- [rollback-leaver-holds-fleet](bug-rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (a safe stop remains)
-- [purge-keeps-forgery](bug-purge-keeps-forgery.md): To remove the liars no longer purged their forgery
-- [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
-- [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
-- [delays-and-liars-raise-bill](bug-delays-and-liars-raise-bill.md): With liars and no seal, whoever controls the delays can set off a wave of reading (open)
-- [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late
-- [latin1-dossier-proves-nothing](bug-latin1-dossier-proves-nothing.md): If a path or an ETag was not UTF-8, no dossier proved anything
-- [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
-- [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0
-- [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
-- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (see assumption A4)
-- [turning-latest-blends](bug-turning-latest-blends.md): A redirect that turned to another release hid an overwrite in a crowded folder
-- [pestering-delays-blame](bug-pestering-delays-blame.md): Liars that pester delayed the blame of a wrong checksum
-- [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md): A full disk had a version pruned that the next had yet to inherit from
-- [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
-- [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it
-- [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again
-- [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end
-- [tree-absent-without-exchange](bug-tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment (open)
-- [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
-- [vault-link-to-parent-hangs](bug-vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end
-- [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (a safe stop remains)
-- [sync-leaves-failed-agent-resting](bug-sync-leaves-failed-agent-resting.md): `mete sync` did not wake an agent whose sync had failed
-- [quota-blocks-repair](bug-quota-blocks-repair.md): Under a quota, a rotten file was not mended in place
-- [unread-record-skips-seal-wait](bug-unread-record-skips-seal-wait.md): An agent did not wait for the next seal after a full or unmounted disk
-- [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md): A tree that somebody emptied while a hook ran stayed empty
-
-**Found since 991d55c was released**
-- [edit-passes-for-rot](bug-edit-passes-for-rot.md): An edit that kept a file's size and mtime was destroyed as rot
-- [recipes-reveal-last-night](bug-recipes-reveal-last-night.md): A new member could read the previous version through deltas
-- [cut-list-hides-new-files](bug-cut-list-hides-new-files.md): A list of checksums that was cut short passed for a smaller release (see assumption A1)
-- [imported-forgery-stays](bug-imported-forgery-stays.md): A forgery from 0790001 stays in a copy that 991d55c took over (see assumption A3)
-- [read-bytes-understated](bug-read-bytes-understated.md): `done` understated the bytes read from the vault
-- [slow-disk-blames-vault](bug-slow-disk-blames-vault.md): A slow disk was reported as a slow vault
-
-That release's other bugs are recorded with the decisions that mended them: [manifest](manifest.md), [placeholder-etags](placeholder-etags.md),
-[same-data-same-folder](same-data-same-folder.md) and [source-leaks-and-waits](source-leaks-and-waits.md). The bugs that were found in those mends are in
-[fixes-tested-from-outside](fixes-tested-from-outside.md), [manifest-trial](manifest-trial.md) and [mends-rechecked](mends-rechecked.md).
-
-**Found in dea0d410, and in the fixes since**
-- [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
-- [absent-sum-confirms-stale-read](bug-absent-sum-confirms-stale-read.md): A sum that did not exist confirmed a stale read
-- [advised-canonical-rebuys-saved](bug-advised-canonical-rebuys-saved.md): Adding `--canonical` or `--ignore-etags` bought every saved chunk again
-- [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
-- [agent-ignores-served-modes](bug-agent-ignores-served-modes.md): With `--files-from-checksums`, an agent's version stayed open when the source closed it
-- [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
-- [agent-started-in-mid-upload-exits](bug-agent-started-in-mid-upload-exits.md): An agent that started during an upload exited
-- [agent-sticks-to-old-address](bug-agent-sticks-to-old-address.md): An agent kept asking a server that the vault's name had left
-- [agents-prune-shared-versions](bug-agents-prune-shared-versions.md): Two agents pruned each other's versions
-- [alias-like-hostname-hangs-stage](bug-alias-like-hostname-hangs-stage.md): An ssh alias that only its own host could resolve hung the run
-- [append-while-publishing-says-done](bug-append-while-publishing-says-done.md): An append during publishing stayed in the copy
-- [appended-file-is-rebought-whole](bug-appended-file-is-rebought-whole.md): One appended byte cost a whole file
-- [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
-- [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
-- [backup-passes-for-rollback](bug-backup-passes-for-rollback.md): A backup with no history passed for a rollback
-- [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
-- [bad-journal-blames-honest-fleet](bug-bad-journal-blames-honest-fleet.md): After a flipped read and a damaged journal, a peer said that too many lie
-- [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
-- [bare-marks-outlast-no-crash](bug-bare-marks-outlast-no-crash.md): The marks on pieces that had lost their records did not outlast a crash
-- [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
-- [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
-- [broken-call-delays-exit](bug-broken-call-delays-exit.md): A call that broke just before `done` kept the last peer for ten minutes
-- [broken-links-fill-memory](bug-broken-links-fill-memory.md): An endless listing of broken links took a peer over 256 MiB
-- [cached-deleted-file-stops-sync](bug-cached-deleted-file-stops-sync.md): A cache that still had a removed file stopped the sync (a safe stop remains)
-- [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
-- [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
-- [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
-- [capped-holders-keep-seats](bug-capped-holders-keep-seats.md): Holders at --max-reads kept their seats
-- [capped-hosts-shut-out-latecomers](bug-capped-hosts-shut-out-latecomers.md): Hosts at `--max-reads` passed for busy
-- [checksum-through-link-is-ignored](bug-checksum-through-link-is-ignored.md): A checksum that named a selected file through a link was ignored
-- [cloned-disks-share-picks](bug-cloned-disks-share-picks.md): Clones of a waiting node's disk never finished
-- [closing-hours-stall-begun-sync](bug-closing-hours-stall-begun-sync.md): A sync that began just before `--hours` closed stalled until the next day
-- [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
-- [convict-strands-bystanders](bug-convict-strands-bystanders.md): With all the declared liars at work, one flipped bit stranded the peers that had read nothing wrong
-- [copied-disk-doubles-bad-read](bug-copied-disk-doubles-bad-read.md): A copied disk gave one bad read two votes
-- [crashing-follower-holds-fleet](bug-crashing-follower-holds-fleet.md): A follower that kept failing kept the members from exiting
-- [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
-- [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
-- [cut-ssh-fails-finished-host](bug-cut-ssh-fails-finished-host.md): A cut connection failed a host that had finished
-- [damaged-journal-confirms-read](bug-damaged-journal-confirms-read.md): A damaged journal made an unconfirmed read pass for confirmed
-- [dangling-marker-link-refused](bug-dangling-marker-link-refused.md): A marker that is a link to nothing is not seen (a safe stop remains)
-- [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
-- [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
-- [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
-- [deduped-edit-is-deleted](bug-deduped-edit-is-deleted.md): An edit to two linked files of one copy was deleted
-- [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
-- [deleted-version-loses-chmod](bug-deleted-version-loses-chmod.md): A `chmod` was lost if its version was rolled back from and deleted
-- [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
-- [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
-- [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
-- [digest-awaits-excluded-file](bug-digest-awaits-excluded-file.md): A growing file kept `mete vault --digest` from listing its folder
-- [direct-rule-rebuys-own-reads](bug-direct-rule-rebuys-own-reads.md): The direct rule bought its own reads again
-- [direct-rule-rebuys-rotated-file](bug-direct-rule-rebuys-rotated-file.md): Under the direct rule and a seal, a file that took an older file's name was bought again
-- [direct-rule-rebuys-under-seal](bug-direct-rule-rebuys-under-seal.md): The direct rule bought sealed files again when their versions changed
-- [diskless-follower-passes-wait](bug-diskless-follower-passes-wait.md): `status --wait` passed a follower that waited for its disk
-- [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
-- [dotted-url-gives-empty-copy](bug-dotted-url-gives-empty-copy.md): A URL with a dot segment gave an empty copy
-- [doubled-slash-drops-checksum](bug-doubled-slash-drops-checksum.md): A checksum for `dir//b` was ignored under a selection
-- [dropped-seal-rebuys-copy](bug-dropped-seal-rebuys-copy.md): A hash in place of a seal bought the copy again
-- [earlier-stranger-hides-late-seal](bug-earlier-stranger-hides-late-seal.md): A node that had once met another job missed a late seal
-- [early-nodes-excuse-absent-member](bug-early-nodes-excuse-absent-member.md): After a late seal, a member that had never started was excused
-- [early-seal-bills-without-end](bug-early-seal-bills-without-end.md): An early seal ran up a bill without end
-- [early-seal-fails-stage](bug-early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
-- [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
-- [emptied-folder-fails-stage](bug-emptied-folder-fails-stage.md): Half an upload failed `stage` in four more ways
-- [emptied-folder-strands-late-agent](bug-emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty (open, at least in part)
-- [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
-- [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
-- [ended-rollback-reopens-copy](bug-ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
-- [ending-stage-cuts-shared-ssh](bug-ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
-- [excluded-file-splits-gets](bug-excluded-file-splits-gets.md): An excluded file that leaves its folder empty splits a fleet of `get`s (open, at least in part)
-- [excluded-growing-file-blocks-sync](bug-excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
-- [excluded-latin1-name-stops-sync](bug-excluded-latin1-name-stops-sync.md): An excluded name that was not UTF-8 stopped a sync
-- [excluded-objects-block-sync](bug-excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
-- [excluded-private-file-hangs-vault](bug-excluded-private-file-hangs-vault.md): One excluded file that `mete vault --digest` could not read kept every sync from starting
-- [excused-member-waits-forever](bug-excused-member-waits-forever.md): A late member left a paused one that was staying for it
-- [failed-dataset-shown-as-left](bug-failed-dataset-shown-as-left.md): A dataset that could not start was shown as left
-- [failed-peer-misses-mended-seal](bug-failed-peer-misses-mended-seal.md): A failed `get` exits if its seal is mended while it reads the table
-- [failed-rekey-retires-key](bug-failed-rekey-retires-key.md): On a full disk, `mete fleet rekey` retired the key that the roster still named
-- [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
-- [fallback-page-passes-for-marker](bug-fallback-page-passes-for-marker.md): A server's page for missing names passed for the marker
-- [few-files-pass-for-unmounted](bug-few-files-pass-for-unmounted.md): An agent that had run out of file descriptors said that its disk was away
-- [flip-among-liars-strands-reader](bug-flip-among-liars-strands-reader.md): With all the declared liars at work, one flipped bit stranded its reader
-- [flip-strands-capped-peer](bug-flip-strands-capped-peer.md): A flipped bit stranded a peer that had used up `--max-reads`
-- [flip-strands-hashless-fleet](bug-flip-strands-hashless-fleet.md): With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open) (open, at least in part)
-- [flipped-spot-check-admits-forgery](bug-flipped-spot-check-admits-forgery.md): A flipped spot check let one liar forge a file
-- [folder-order-hides-new-files](bug-folder-order-hides-new-files.md): On a store that lists folder by folder, new files were left out
-- [folders-only-pass-for-complete](bug-folders-only-pass-for-complete.md): A listing with only folders turned off the guard against dropped files
-- [follower-keeps-old-roster](bug-follower-keeps-old-roster.md): A follower never moved to a roster that had no old key
-- [follower-name-steers-terminal](bug-follower-name-steers-terminal.md): A follower's name could steer the operator's terminal
-- [followers-miss-same-stamp-seal](bug-followers-miss-same-stamp-seal.md): Followers were not moved by a new seal with the old one's mtime and size
-- [followers-wait-skips-vault-check](bug-followers-wait-skips-vault-check.md): With a follower's settings, nobody checked the vault
-- [forged-dossier-frames-honest-peer](bug-forged-dossier-frames-honest-peer.md): An altered job.json framed an honest member
-- [fourth-trip-is-ignored](bug-fourth-trip-is-ignored.md): A write during a file's fourth reading was ignored
-- [frozen-done-host-goes-unnamed](bug-frozen-done-host-goes-unnamed.md): A host that froze after `done` was never named
-- [frozen-host-strands-returning-host](bug-frozen-host-strands-returning-host.md): A frozen host kept late hosts from their copies
-- [full-disk-drops-seal-count](bug-full-disk-drops-seal-count.md): A read of a seal on a full disk went uncounted
-- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
-- [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
-- [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
-- [full-pipe-delays-stage-stop](bug-full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
-- [full-tmpfs-passes-read-ceiling](bug-full-tmpfs-passes-read-ceiling.md): On a tmpfs that is too small, a peer buys pieces that it cannot save (open)
-- [future-mtime-hangs-on-apache](bug-future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
-- [gateway-clock-hides-overwrite](bug-gateway-clock-hides-overwrite.md): A gateway whose clock was ahead let an overwrite blend
-- [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
-- [google-managed-key-skips-crc](bug-google-managed-key-skips-crc.md): Under a customer-managed key, Google's files went unchecked
-- [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
-- [grown-folder-skips-overwrite-check](bug-grown-folder-skips-overwrite-check.md): A folder that grew in mid-sync lost its check for overwrites
-- [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
-- [guess-spreads-past-its-hash](bug-guess-spreads-past-its-hash.md): One peer's guess reached the whole fleet, and outlived the hash that was to judge it
-- [guessed-bytes-outlive-seal](bug-guessed-bytes-outlive-seal.md): Another file's bytes reached a copy after a guess under the direct rule
-- [gzipped-manifest-is-refused](bug-gzipped-manifest-is-refused.md): A manifest that was stored with gzip was refused on S3 and the web
-- [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
-- [held-copy-keeps-its-port](bug-held-copy-keeps-its-port.md): A holder kept `--port` open
-- [higher-beta-drops-matched-files](bug-higher-beta-drops-matched-files.md): A higher --beta dropped files that had matched their hash
-- [hooks-version-is-pruned](bug-hooks-version-is-pruned.md): A version was pruned under a hook that could not be killed
-- [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
-- [html-index-ignores-stale-file](bug-html-index-ignores-stale-file.md): A cached old file was copied beside the new release, though the index showed its age
-- [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
-- [idle-agent-misses-closed-folder](bug-idle-agent-misses-closed-folder.md): An idle agent did not notice that its source had closed a folder
-- [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
-- [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen; an override states it
-- [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
-- [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
-- [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
-- [ignored-etags-let-cut-list-drop](bug-ignored-etags-let-cut-list-drop.md): Under `--ignore-etags`, a cut list of checksums removed hidden files
-- [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
-- [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
-- [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
-- [kept-beginning-passes-for-second-read](bug-kept-beginning-passes-for-second-read.md): One damaged read passed for two
-- [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
-- [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
-- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
-- [lapsed-machine-acts-on](bug-lapsed-machine-acts-on.md): A machine that had lost a shared output still said done, wrote and pruned
-- [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
-- [late-call-outlasts-claim](bug-late-call-outlasts-claim.md): On a shared disk, a call that is under way can outlast its claim
-- [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
-- [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
-- [late-list-jams-dataset](bug-late-list-jams-dataset.md): A dataset whose list was missing at the agent's start never synced
-- [late-login-replaces-unchanged-copies](bug-late-login-replaces-unchanged-copies.md): One late host made `stage` replace the unchanged copies of the others
-- [late-marker-vouches-for-cut-list](bug-late-marker-vouches-for-cut-list.md): A marker vouched for a list that was read before it came
-- [late-member-leaves-old-partners](bug-late-member-leaves-old-partners.md): The last member came and went between two calls of its old partners
-- [late-peer-lacks-one-voucher](bug-late-peer-lacks-one-voucher.md): A late peer waited for ever, one vote short
-- [late-seal-drops-paused-holder](bug-late-seal-drops-paused-holder.md): After a late seal, a paused holder was left as soon as it woke
-- [late-seal-holds-large-fleet](bug-late-seal-holds-large-fleet.md): After a late seal, peers waited ten minutes for old partners that had left
-- [late-seal-leaves-copy-bare](bug-late-seal-leaves-copy-bare.md): `get` exited with 0 though a late seal showed its copy to be incomplete
-- [late-seal-splits-seats](bug-late-seal-splits-seats.md): A late seal split a fleet with no roster
-- [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (a limit remains)
-- [join-node-lacks-dataset](bug-join-node-lacks-dataset.md): Nodes never met for a dataset that their `--join` nodes did not sync
-- [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
-- [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
-- [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md): Leaving out a seal had an unchanged bucket read again
-- [lender-exits-0-on-damage](bug-lender-exits-0-on-damage.md): A `get` that had moved to a later job found its output damaged, and exited with 0
-- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
-- [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
-- [list-being-written-fails-stage](bug-list-being-written-fails-stage.md): A list of checksums that was still being written failed every host of `stage`
-- [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
-- [listed-seal-drops-denied-files](bug-listed-seal-drops-denied-files.md): A seal that was made of a listing let peers delete a denied folder
-- [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
-- [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
-- [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
-- [lone-members-successor-strands-follower](bug-lone-members-successor-strands-follower.md): A follower never moved to the roster that replaced its only member
-- [long-join-list-misses-nodes](bug-long-join-list-misses-nodes.md): A node tried only 64 addresses of --join
-- [long-write-is-copied-half](bug-long-write-is-copied-half.md): A file that was copied during one long write stayed half written
-- [lookalike-folder-is-emptied](bug-lookalike-folder-is-emptied.md): `--delete-foreign` deleted from a user's folder that held the dataset's files
-- [lost-records-block-folder](bug-lost-records-block-folder.md): An agent refused for ever a state folder that had lost its records
-- [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
-- [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
-- [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
-- [mended-mode-passes-for-rejected](bug-mended-mode-passes-for-rejected.md): A release that mended only a mode passed for the rejected one
-- [mended-piece-never-called-saved](bug-mended-piece-never-called-saved.md): A piece that was mended from a kept version was never called saved
-- [mended-release-passes-for-rejected](bug-mended-release-passes-for-rejected.md): A release that mended only a link passed for the rejected one
-- [midread-upload-strands-host](bug-midread-upload-strands-host.md): A staged host waited for a file that had already come
-- [midseal-overwrite-mixes-releases](bug-midseal-overwrite-mixes-releases.md): An overwrite behind a gateway in mid-seal mixed two releases
-- [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
-- [midsync-reupload-strands-member](bug-midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (a limit remains)
-- [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (a safe stop remains)
-- [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
-- [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
-- [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
-- [missing-tmpdir-fills-memory](bug-missing-tmpdir-fills-memory.md): With no usable `TMPDIR`, a listing without end filled memory
-- [mistyped-listen-displaces-server](bug-mistyped-listen-displaces-server.md): A mistyped address stopped the run that served the output
-- [mixed-slurm-job-is-half-staged](bug-mixed-slurm-job-is-half-staged.md): A heterogeneous Slurm job was staged only in part
-- [mounted-source-is-deleted](bug-mounted-source-is-deleted.md): A source that was mounted from inside the output was deleted
-- [moved-folder-drops-saved](bug-moved-folder-drops-saved.md): A moved folder cost all saved pieces
-- [moved-member-holds-fleet](bug-moved-member-holds-fleet.md): A running get ignored a member's new address
-- [named-dataset-ignores-its-table](bug-named-dataset-ignores-its-table.md): With a URL, `--dataset NAME` ignored that dataset's table
-- [new-members-draw-new-picks](bug-new-members-draw-new-picks.md): Each new `--members` let a node that was cut off read more
-- [new-outward-link-stops-sync](bug-new-outward-link-stops-sync.md): A file that became a link out of `mete vault` stopped the sync
-- [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
-- [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
-- [new-roster-rebuys-seal-pages](bug-new-roster-rebuys-seal-pages.md): A new roster in mid-sync bought pages of the seal's table again
-- [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (a limit remains)
-- [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
-- [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
-- [new-times-fill-tight-disk](bug-new-times-fill-tight-disk.md): A rerun after a late seal found the disk full, though no byte had changed
-- [next-dataset-strands-join-node](bug-next-dataset-strands-join-node.md): A node was held by its peers' next `get`, and then missed that dataset
-- [next-get-deadlocks-fleet](bug-next-get-deadlocks-fleet.md): A fleet that ran two `get`s in turn deadlocked if one member was late
-- [next-seal-drops-saved](bug-next-seal-drops-saved.md): A seal with another piece size dropped saved chunks
-- [nginx-broken-link-empties-copy](bug-nginx-broken-link-empties-copy.md): Files behind a link that nginx could not follow were deleted
-- [nginx-denial-drops-files](bug-nginx-denial-drops-files.md): What nginx could not read was deleted from the copy
-- [no-liar-job-rebuys-own-reads](bug-no-liar-job-rebuys-own-reads.md): A job that allowed for no liar recorded no own reads
-- [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
-- [odd-answer-ends-get](bug-odd-answer-ends-get.md): One odd answer from a web server ends a `get`
-- [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
-- [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
-- [old-roster-follower-holds-fleet](bug-old-roster-follower-holds-fleet.md): One follower with an old roster kept finished members for ever
-- [old-seal-of-links-refused](bug-old-seal-of-links-refused.md): A sound seal of a tree with many links was called damaged
-- [old-versions-edit-reaches-current](bug-old-versions-edit-reaches-current.md): With `--keep 1`, a write to the old version changed the new one
-- [once-read-passes-for-twice](bug-once-read-passes-for-twice.md): A chunk that was read once passed for read twice
-- [one-file-dooms-users-folder](bug-one-file-dooms-users-folder.md): A user's folder that reused the copy's inode number was deleted
-- [one-flip-blocks-status-wait](bug-one-flip-blocks-status-wait.md): One flipped bit kept `status --wait` from succeeding
-- [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
-- [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
-- [one-stale-node-fails-fleet](bug-one-stale-node-fails-fleet.md): One node with a stale cache failed every follower and holder at the next stall
-- [open-pattern-refuses-uri](bug-open-pattern-refuses-uri.md): A pattern such as `*worker*` no longer admitted a certificate by its URI
-- [other-endpoint-keeps-old-bytes](bug-other-endpoint-keeps-old-bytes.md): After a change of S3 endpoint, a peer kept the bytes of the last
-- [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (a limit remains)
-- [other-zone-refuses-sound-mirror](bug-other-zone-refuses-sound-mirror.md): A folder in another time zone made a sound mirror seem to lag
-- [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
-- [outvoted-read-fails-next-job](bug-outvoted-read-fails-next-job.md): Outvoted reads passed for confirmed in the next job
-- [overlay-source-keeps-old-bytes](bug-overlay-source-keeps-old-bytes.md): On an overlay, the last release's bytes were called done
-- [own-retiming-hides-write](bug-own-retiming-hides-write.md): Setting a file's time hid another program's write
-- [own-seal-misses-kept-mtime](bug-own-seal-misses-kept-mtime.md): A seal missed an overwrite that kept the mtimes
-- [own-stale-read-beats-quorum](bug-own-stale-read-beats-quorum.md): One stale answer outweighed the whole fleet
-- [paced-upload-fails-stage](bug-paced-upload-fails-stage.md): An upload that went file by file failed `stage` under `--checksums URL`
-- [packed-file-forgets-own-read](bug-packed-file-forgets-own-read.md): A peer forgot its own reads once files were packed or cut anew
-- [page-names-vault-host](bug-page-names-vault-host.md): The status page could name the vault's host
-- [part-etag-lists-forever](bug-part-etag-lists-forever.md): A part's own ETag was taken for a change
-- [pause-outlasts-claim](bug-pause-outlasts-claim.md): On a shared disk, a paused run published another machine's unfinished copy
-- [paused-member-holds-restarted-peer](bug-paused-member-holds-restarted-peer.md): A member that slept through a new roster had another stay ten minutes
-- [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
-- [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
-- [pointed-current-blocks-releases](bug-pointed-current-blocks-releases.md): A `current` that led to the operator's own folder blocked every later release
-- [power-cuts-pass-read-ceiling](bug-power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
-- [private-pieces-outwait-fleet](bug-private-pieces-outwait-fleet.md): Two peers each waited for pieces that the other kept private
-- [purged-cache-still-fails-fleet](bug-purged-cache-still-fails-fleet.md): A fleet that failed a right hash through a stale cache fails again after the purge (open) (open, at least in part)
-- [quiet-nights-delay-new-marker](bug-quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
-- [readers-redirects-split-fleet](bug-readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
-- [rebooted-host-is-not-relaunched](bug-rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
-- [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
-- [recut-publishes-failed-object](bug-recut-publishes-failed-object.md): An object that had failed its MD5 was published, once it fitted in one piece
-- [redirected-folder-called-lagging](bug-redirected-folder-called-lagging.md): A folder on another server was taken for a lagging mirror
-- [refetch-in-hook-loses-index](bug-refetch-in-hook-loses-index.md): A version that was fetched again during its hook never got the hook's index
-- [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
-- [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
-- [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
-- [relaunch-fails-sound-hosts](bug-relaunch-fails-sound-hosts.md): A relaunch that `stage` had ordered counted against the host
-- [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
-- [release-forgets-holder](bug-release-forgets-holder.md): With no roster, a holder that is away across a release is left behind (a limit remains)
-- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it
-- [release-reopens-closed-backup](bug-release-reopens-closed-backup.md): The release after a rollback to a backup was more open than that backup
-- [release-reopens-pointed-folder](bug-release-reopens-pointed-folder.md): The release after a rollback to another folder was more open than that folder
-- [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
-- [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
-- [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
-- [renamed-file-is-rebought](bug-renamed-file-is-rebought.md): A renamed file with a known hash was bought again
-- [renamed-sealed-parts-rebought](bug-renamed-sealed-parts-rebought.md): A file that was renamed in mid-sync, under a seal with a new piece size, lost saved chunks
-- [renewed-authority-survives-removal](bug-renewed-authority-survives-removal.md): An authority that had been renewed was still trusted after its removal
-- [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
-- [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closed for one sync stayed closed in the copy
-- [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
-- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
-- [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
-- [replaced-file-locks-new-folder](bug-replaced-file-locks-new-folder.md): A folder in the place of a shared file was read-only for good
-- [replaced-folder-fails-stage](bug-replaced-folder-fails-stage.md): A folder that was replaced in mid-run failed `stage`
-- [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
-- [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
-- [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off
-- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions
-- [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
-- [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
-- [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
-- [restart-prunes-aliased-version](bug-restart-prunes-aliased-version.md): A version that `current` reached through another link was pruned
-- [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
-- [restart-undoes-rollback-to-backup](bug-restart-undoes-rollback-to-backup.md): A restart undid a rollback to a version in a backup
-- [restarted-agent-exits-in-upload](bug-restarted-agent-exits-in-upload.md): An agent that restarted during an upload exited
-- [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
-- [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
-- [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
-- [retired-key-strands-paused-follower](bug-retired-key-strands-paused-follower.md): After a rekey, a follower that had been away left the only job that it could finish (a limit remains)
-- [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
-- [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (a limit remains)
-- [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
-- [reused-inodes-doom-users-folder](bug-reused-inodes-doom-users-folder.md): With no times of birth, reused inode numbers made a user's folder pass for the copy
-- [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
-- [reused-seal-keeps-own-hash](bug-reused-seal-keeps-own-hash.md): A seal of the vault reused hashes that were never the vault's
-- [reused-seal-misses-overwrite](bug-reused-seal-misses-overwrite.md): An uploader's mtime hid an overwrite
-- [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes
-- [rollback-leaves-hook-stale](bug-rollback-leaves-hook-stale.md): A rollback left the hook's work on the wrong release
-- [rollback-opens-next-release](bug-rollback-opens-next-release.md): After a rollback to an open version, the next release was open too
-- [rollback-readmits-shut-out-user](bug-rollback-readmits-shut-out-user.md): After a rollback, a user who was shut out by `chgrp` or `setfacl` could read the next release
-- [rollback-rebuys-finished-copy](bug-rollback-rebuys-finished-copy.md): A rollback bought what the finished copy held
-- [rollbacks-pile-up-copies](bug-rollbacks-pile-up-copies.md): Each return to a kept release added a full copy
-- [roster-change-drops-follower](bug-roster-change-drops-follower.md): Members that moved to a new roster forgot their follower
-- [roster-change-forgets-partner](bug-roster-change-forgets-partner.md): Each roster change dropped most of those who stayed for an absent member
-- [roster-changes-pass-ceiling](bug-roster-changes-pass-ceiling.md): Each roster gave a cut-off peer a new part to read
-- [rot-costs-whole-unfinished-file](bug-rot-costs-whole-unfinished-file.md): One rotten piece cost a whole file of an unfinished sync
-- [same-bytes-evict-release](bug-same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
-- [seal-drops-linked-disk](bug-seal-drops-linked-disk.md): A seal left out a disk behind a link while it was away
-- [seal-fails-stale-peer](bug-seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open in part) (open, at least in part)
-- [seal-hides-named-hidden-file](bug-seal-hides-named-hidden-file.md): A seal of the listing had `--files-from` blame the wrong thing
-- [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
-- [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
-- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
-- [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
-- [sealed-cut-list-drops-hidden](bug-sealed-cut-list-drops-hidden.md): Beside a seal, a cut list took hidden files out of the copy
-- [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed
-- [sealed-release-fails-stage](bug-sealed-release-fails-stage.md): A release in mid-run fails `stage` under `--seal URL`
-- [sealed-stage-ignores-returned-data](bug-sealed-stage-ignores-returned-data.md): Under `--seal URL`, `stage` did not notice that the data was back
-- [seats-stay-uneven](bug-seats-stay-uneven.md): A zone whose nodes started a moment late was left with too few readers
-- [second-read-never-confirmed](bug-second-read-never-confirmed.md): A peer never reported a wrong checksum, once it had read a piece twice
-- [second-seal-names-the-first](bug-second-seal-names-the-first.md): A seal in the tree named the last seal as data
-- [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
-- [selection-drops-linked-disk](bug-selection-drops-linked-disk.md): Under a selection, files behind a link to an absent disk were deleted
-- [selection-resets-max-reads](bug-selection-resets-max-reads.md): Each change of the selection gave an unfinished sync a fresh `--max-reads`
-- [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
-- [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
-- [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
-- [short-file-costs-its-pack](bug-short-file-costs-its-pack.md): A short file in an unfinished copy cost its whole pack
-- [guess-costs-unchanged-file](bug-guess-costs-unchanged-file.md): A wrong guess cost the unchanged files of its pack
-- [single-file-never-reopens](bug-single-file-never-reopens.md): On tmpfs or FUSE, a single file that one release had closed stayed closed
-- [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
-- [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
-- [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
-- [slow-lister-fails-in-upload](bug-slow-lister-fails-in-upload.md): A host that listed the vault late, during an upload, failed for good
-- [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (a limit remains)
-- [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
-- [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
-- [sound-releases-are-refused](bug-sound-releases-are-refused.md): Seven sound releases are refused (a safe stop remains)
-- [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
-- [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
-- [spot-checks-strand-capped-peer](bug-spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling (open, at least in part)
-- [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
-- [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
-- [stage-bills-wrong-aws-profile](bug-stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
-- [stage-drops-aws-role](bug-stage-drops-aws-role.md): `stage --credentials FILE` dropped the profile's role
-- [stage-ignores-mended-file](bug-stage-ignores-mended-file.md): `stage` did not notice a file that was mended under the same checksums
-- [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
-- [stage-runs-out-of-tries](bug-stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload
-- [stage-unsets-connection-string](bug-stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
-- [stale-peer-fails-crash-fleet](bug-stale-peer-fails-crash-fleet.md): Under the crash rule, one member behind a stale cache fails the whole fleet (open) (open, at least in part)
-- [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
-- [standby-reopens-closed-copy](bug-standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
-- [starting-child-keeps-lock](bug-starting-child-keeps-lock.md): A child that was being started kept an output's lock
-- [status-answers-for-other-dataset](bug-status-answers-for-other-dataset.md): Another dataset answered for the one asked about
-- [status-ignores-other-roster](bug-status-ignores-other-roster.md): Status ignored that the fleet had another roster
-- [status-shows-liars-digest](bug-status-shows-liars-digest.md): Status showed the liars' digest
-- [status-wait-passes-paused-node](bug-status-wait-passes-paused-node.md): `--wait` passed over a paused node
-- [steady-upload-fails-stage](bug-steady-upload-fails-stage.md): A steady upload failed every host of `stage` within seconds
-- [stop-before-switch-forgets-copy](bug-stop-before-switch-forgets-copy.md): A stop before the switch lost the old copy's hashes
-- [stop-cuts-paid-answers](bug-stop-cuts-paid-answers.md): A stop threw away answers that the vault had billed
-- [stopped-get-blinds-verify](bug-stopped-get-blinds-verify.md): `mete verify` failed a sound copy while the next `get` began
-- [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
-- [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
-- [stray-among-repairs-is-deleted](bug-stray-among-repairs-is-deleted.md): A stray file among the files under repair was deleted with its job
-- [stray-in-earlier-job-is-deleted](bug-stray-in-earlier-job-is-deleted.md): A file that was added to an archived job was deleted
-- [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
-- [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
-- [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status
-- [stuck-holders-keep-seats](bug-stuck-holders-keep-seats.md): Holders that could not reach the vault kept their seats
-- [sync-misses-waiting-member](bug-sync-misses-waiting-member.md): `mete sync` missed a member that waited for its hours
-- [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
-- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs buy own, saved reads again
-- [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
-- [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member
-- [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
-- [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
-- [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
-- [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (a limit remains)
-- [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
-- [unjudged-guess-keeps-old-bytes](bug-unjudged-guess-keeps-old-bytes.md): The direct rule published the last release's bytes, which it had taken on a guess
-- [unlisted-folder-stays-closed](bug-unlisted-folder-stays-closed.md): With `--files-from-checksums`, a folder that the source had closed never opened again
-- [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
-- [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
-- [unreachable-name-is-dropped](bug-unreachable-name-is-dropped.md): A name that a mount listed but could not look up was deleted from the copy
-- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
-- [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
-- [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
-- [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again
-- [upgrade-keeps-damaged-object](bug-upgrade-keeps-damaged-object.md): A small object that was published damaged, with no sum, stayed so once its sum was known
-- [upgrade-rebuys-rclone-uploads](bug-upgrade-rebuys-rclone-uploads.md): An upgrade read rclone's uploads again
-- [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
-- [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE
-- [upgrade-undoes-rollback](bug-upgrade-undoes-rollback.md): The upgrade from dea0d410 undid a rollback
-- [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
-- [vanished-data-is-staged-empty](bug-vanished-data-is-staged-empty.md): `stage` succeeded with empty copies when the files vanished in mid-run
-- [vault-misses-same-second-write](bug-vault-misses-same-second-write.md): A vault gave two writes in one second one ETag
-- [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags (open, at least in part)
-- [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
-- [vault-outage-strands-holder](bug-vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
-- [vault-remembers-old-device](bug-vault-remembers-old-device.md): A vault trusted an image on a device that it had known as ext4
-- [vaults-seal-drops-unmounted-disk](bug-vaults-seal-drops-unmounted-disk.md): A vault's own seal emptied a folder whose disk was away
-- [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
-- [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
-- [verify-refuses-during-sync](bug-verify-refuses-during-sync.md): `verify` failed a sound copy if a `get` published meanwhile
-- [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
-- [wait-asks-lagging-mirror](bug-wait-asks-lagging-mirror.md): `status --wait` believed one agent on a lagging mirror
-- [wait-passes-failed-follower](bug-wait-passes-failed-follower.md): `status --wait` passed over a follower whose dataset could not start
-- [wait-passes-follower-behind-nat](bug-wait-passes-follower-behind-nat.md): `status --wait` took a follower behind NAT to have left (a limit remains)
-- [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
-- [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
-- [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
-- [waking-orphan-fails-rerun](bug-waking-orphan-fails-rerun.md): A rerun of `stage` failed with "in use" when the last run's peer woke up to stop
-- [weaker-rerun-demotes-finished-copy](bug-weaker-rerun-demotes-finished-copy.md): An idle run under a weaker declaration makes the next stricter one buy the copy again
-- [widened-program-stays-unrunnable](bug-widened-program-stays-unrunnable.md): A program that first came as 744 stayed so when the source made it 755
-- [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
-- [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy
-
-**Found in a45b5564**
-- [datasets-share-room-and-jam](bug-datasets-share-room-and-jam.md): Two datasets each took half of the free disk, and neither finished
-- [pruning-deletes-running-jobs-data](bug-pruning-deletes-running-jobs-data.md): An agent deleted the version that a running job was using
-- [rollback-waits-ten-minutes](bug-rollback-waits-ten-minutes.md): Agents stayed on a bad release for ten minutes after the good seal was put back

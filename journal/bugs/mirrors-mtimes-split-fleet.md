@@ -1,0 +1,47 @@
+# Mirrors whose mtimes differ split a fleet that has checksums
+
+**Found by** a model tester, on a public report against another downloader.
+
+**How it showed.** Two nginx mirrors had the same bytes under different mtimes. Their readers had the same
+`--checksums`, but two jobs. Each bought a share and waited.
+
+**Cause.** A job's name covers each file's ETag, even where a hash names its bytes.
+
+**What failed.** We left the ETag of a hashed file out of the name. That mended this case, and broke a
+commoner one. With one peer of four on a mirror that still had the last release, at the same size, its pieces reached
+the others, and they failed with "the checksum is wrong". With the ETag in the name, those three finish. Where peers may
+lie, such a reader would also have signed for wrong bytes.
+
+A mirror that is behind and one that has other mtimes give the same answers to all that is not billed. So a fleet would
+have to join first and part after a mismatch, and [an earlier design that renamed a job in
+mid-sync](early-checksums-stick.md) caused four new bugs.
+
+**Fix.** A job's name keeps its ETags until they leave every peer waiting. A stalled `get` finds that by one circle of visits: more than f
+members are in its job, more than f hang up on it, and it has met a job that differs only in its files' versions. It then moves, with all
+that it has saved, to a job whose name has no versions. Any stalled or finished node that meets that job follows. Each read is still
+held to its own mirror's ETag, and the hashes judge every byte.
+
+A model tester found four regressions in the first forms of this, which are mended:
+
+- **united-copy-spreads-old-bytes.** A member whose mirror had moved on took the old bytes from the fleet, and recorded them under its new ETag. A later
+  sync with no hash spread them to every peer. Such a copy is now marked, and so is each that inherits from it. Its files pass on only to a job that
+  has their hashes (`TestAUnitedCopyIsNotBelievedWithoutItsHash`), so to leave those out costs one more copy, however many releases later.
+  That is the open bug united-copy-is-rebought (`TestLeavingOutTheHashesOfAUnitedCopyCostsNoReads`).
+- **united-minority-never-rejoins.** A rerun began in the united job, though the mirrors had come to agree and the rest had left it. Every run now
+  begins in the ordinary job. A peer that finished this data in the united one returns there once it meets a member with other versions
+  (`TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree`).
+- **last-nights-union-strands-peer.** An early peer took last night's united job for its own, since only sizes described it. The hashes now do too
+  (`TestAJobIsUnitedOnlyWithItsOwnHashes`).
+- **wiped-peer-holds-united-fleet.** A wiped peer finished in the ordinary job, and so never followed the rest (`TestAWipedPeerHoldsNoUnitedFleet`).
+
+It needs `--faults crash`, since liars could force the move, and a lagging mirror's readers would be convicted.
+
+**Costs.** The move comes after about 20 seconds of waiting, and each part has read its own shares by then: in one run each, 6 peers read 1.4 copies and 42 read 1.3. If a
+mirror that more than f members read is behind, at the same sizes, all now fail the hash, where before all waited. A rerun finishes once it has caught up.
+
+**Still open** for a mirror that at most f members read, since the others finish without moving, and where no mirror has more than f readers (four-mirrors-never-unite). So it is for agents, with no roster, and with liars.
+They wait, and name the ways on: `--seal`, or `--ignore-etags`. And if a release is so small that each part finishes it alone, nobody stalls, and the
+parts stay for each other (small-change-holds-united-fleet, found by a model tester; it has no Go test).
+
+**Tests,** in internal/fleettest: `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes` fails without the fix. `TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` and
+`TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` hold it to the other case. `TestMirrorsWithOtherMtimesShareAJob` is expected to fail.
