@@ -8,10 +8,10 @@ import (
 
 // These tests take their commands from the manual's pages, and change only addresses, paths and sizes.
 
-// A guideReader has the guide's three hosts.
+// A guideReader has the three hosts of roster.md.
 type guideReader struct{ *reader }
 
-func (r guideReader) step(words string) string { return r.quote("guide.md", words) }
+func (r guideReader) step(words string) string { return r.quote("roster.md", words) }
 
 func (r guideReader) everywhere(script ...string) {
 	for _, host := range []string{"alpha", "beta", "gamma"} {
