@@ -70,6 +70,12 @@ func (h pipelineHost) Report(e event.Event) { h.report(e) }
 func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveOwnVault(); h.saveInPlaceNotes() }
 func (h pipelineHost) Republish()           { h.finish() }
 
+func (h pipelineHost) Repeat(chunks int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.core.Repeat(int64(chunks))
+}
+
 func (h pipelineHost) Complete() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -55,6 +55,7 @@ func (r *rig) Stop(err error)       { r.stop(err) }
 func (r *rig) Report(e event.Event) { r.said += fmt.Sprint(e.Ranges) }
 func (r *rig) SaveNotes()           { r.onSync() }
 func (*rig) Complete() bool         { return false }
+func (*rig) Repeat(int) bool        { return false }
 func (*rig) Done() bool             { return false }
 func (*rig) OutlastsFullDisk() bool { return false }
 func (*rig) Republish()             {}

@@ -131,7 +131,7 @@ var errUnsized = errors.New("the vault gave no length for a long range; asking f
 // ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due.
 // The caller then reads whatever it still wants with ReadRanges.
 func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64, n int, next func() ([]byte, func(n int))) error {
-	ctx = r.meterProbes(ctx)
+	ctx, wanted = r.meterProbes(ctx), r.limiter.In(wanted)
 	if err := r.prepare(wanted, f); err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 		return err
 	}
 	var short bool
-	err := r.attempt(ctx, wanted, f, off, n, r.patience(0), func(ctx context.Context, in intake) error {
+	err := r.attempt(ctx, wanted, f, off, n, r.patience(0), false, func(ctx context.Context, in intake) error {
 		release() // since next may itself have to read something
 		short = in.Short > 0
 		if !in.Sized {
@@ -162,7 +162,7 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 	})
 	if err == nil || Fatal(err) && !errors.Is(err, errRangeDenied) && !(errors.Is(err, rest.ErrRangeIgnored) && r.bearsIgnoredRange()) {
 		return err
-	} else if short || errors.Is(err, rest.ErrRepeated) {
+	} else if short || errors.Is(err, rest.ErrRepeated) || errors.Is(err, backend.ErrStraggler) {
 		return nil
 	}
 	return backend.Pause(wanted, r.OnRetry, err, 0)

@@ -18,7 +18,12 @@ func WithLimiter(ctx context.Context) context.Context {
 	if limiterOf(ctx) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, limiterKey{}, new(Limiter))
+	return new(Limiter).In(ctx)
+}
+
+// In gives ctx this Limiter.
+func (l *Limiter) In(ctx context.Context) context.Context {
+	return context.WithValue(ctx, limiterKey{}, l)
 }
 
 func limiterOf(ctx context.Context) *Limiter {

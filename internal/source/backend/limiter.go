@@ -22,6 +22,9 @@ const slowAnswer = 4
 // longQueue is a wait in a queue that takes the bound below Concurrency, before requests begin to time out.
 const longQueue = 2 * time.Second
 
+// recovered is how many answers in a row show that the vault has stopped refusing requests.
+const recovered = 32
+
 // A Limiter bounds the requests that are out at once. The bound rises while answers come promptly, since latency then
 // sets the rate. It falls when answers queue or fail. The zero value is ready, and it is safe for concurrent use.
 type Limiter struct {
@@ -31,6 +34,10 @@ type Limiter struct {
 	waiting  []chan struct{} // oldest first
 	quickest time.Duration
 	refused  bool // some request has failed, so the bound rises only slowly
+	answered int  // requests in a row
+
+	resting []chan struct{} // the requests that may be repeated early, oldest first; see rest
+	scouted time.Time       // when one last was, without an answer to go by
 }
 
 func (l *Limiter) full() bool { return float64(l.out+1) > Concurrency+l.change }
@@ -86,6 +93,12 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 		} else if err == nil && l.change == 0 && wait > slowAnswer*l.quickest && wait < longQueue {
 			l.quickest += wait / 64 // so few requests cause no such queue; the quickest answer may have come from a cache
 		}
+		if l.answered++; err != nil {
+			l.answered = 0
+		} else if len(l.resting) > 0 {
+			close(l.resting[0])
+			l.resting = l.resting[1:]
+		}
 		switch {
 		case Fatal(err):
 		case err != nil:
@@ -94,6 +107,8 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 			l.change = min(l.change, float64(l.out-Concurrency)) - 1
 		case wait > slowAnswer*l.quickest && l.change >= 0:
 			l.change = max(l.change-1.5, 0)
+		case l.refused && l.answered > recovered:
+			l.change++
 		case l.refused: // the bound settles where one request in nine fails, so rarer failures cost no speed
 			l.change += 1.0 / 8
 		default:
@@ -101,6 +116,35 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 		}
 		l.change = min(max(l.change, minConcurrency-Concurrency), MaxConcurrency-Concurrency)
 	})
+}
+
+// rest waits before a request that was turned away is repeated, for no longer than longest. After each gap the request may go early
+// if no other has done so within that gap. From the first gap on, it may also go early because another request has been answered.
+// So the vault gets one extra request for each gap and one for each answer, however many are waiting.
+func (l *Limiter) rest(ctx context.Context, gap, longest time.Duration) error {
+	woken := make(chan struct{})
+	defer l.update(func() { l.resting = slices.DeleteFunc(l.resting, func(c chan struct{}) bool { return c == woken }) })
+	for waited := time.Duration(0); waited < longest; waited += gap {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-woken:
+			return nil
+		case <-time.After(min(gap, longest-waited)):
+		}
+		scouts := false
+		l.update(func() {
+			if scouts = time.Since(l.scouted) >= gap; scouts {
+				l.scouted = time.Now()
+			} else if waited == 0 {
+				l.resting = append(l.resting, woken)
+			}
+		})
+		if scouts {
+			break
+		}
+	}
+	return nil
 }
 
 // update makes a change under the lock, and hands out the places that it frees.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"time"
 
 	"mete/internal/backoff"
@@ -13,6 +16,10 @@ import (
 const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 10 * time.Second
+	// While the vault turns requests away, one of them finds out whether it is back. The gap between its attempts
+	// starts at firstScoutGap and grows by scoutGrowth, which makes it about a twentieth of the outage so far.
+	firstScoutGap = 400 * time.Millisecond
+	scoutGrowth   = 1.04
 )
 
 // Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls
@@ -87,16 +94,37 @@ func Insist[T any](ctx context.Context, request func() (T, error)) (T, error) {
 	}
 }
 
-// Pause waits out the failure err, which follows some earlier ones in a row.
+// Pause waits out the failure err, which follows some earlier ones in a row. If the request cost nothing,
+// and the vault has named no time to come back, the wait may be cut short; see Limiter.rest.
 func Pause(ctx context.Context, onRetry func(error, time.Duration), err error, earlier int) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	wait := waitAfter(err, earlier)
+	wait, gap := waitAfter(err, earlier), maxBackoff
+	if turnedAway(err) {
+		gap = backoff.Jitter(time.Duration(min(float64(firstScoutGap)*math.Pow(scoutGrowth, float64(earlier)), float64(2*maxBackoff))))
+	}
+	others := limiterOf(ctx)
+	if gap < maxBackoff && others == nil {
+		wait = min(wait, gap)
+	}
 	if onRetry != nil {
 		onRetry(err, wait)
 	}
+	if gap < min(wait, maxBackoff) {
+		return others.rest(ctx, gap, wait)
+	}
 	return backoff.Sleep(ctx, wait)
+}
+
+// turnedAway reports whether an error shows a vault that is down or overloaded, and that has not said for how long.
+// A vault that answers 429 has announced a limit, which only time will lift.
+func turnedAway(err error) bool {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return r.Status >= http.StatusInternalServerError && r.RetryAfter == 0 && !r.Throttled
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
 }
 
 // waitAfter is jittered so that a fleet refused together does not return together.

@@ -20,8 +20,9 @@ const ticksPerTimeout = 10
 // than reading the clock: a process that was stopped for minutes wakes to a
 // single tick, and so gets to read the paid-for bytes waiting in its socket.
 type Watchdog struct {
-	heard      atomic.Bool // since the last tick
-	resting    atomic.Bool // the silence is ours, not the vault's
+	heard      atomic.Bool  // since the last tick
+	resting    atomic.Bool  // the silence is ours, not the vault's
+	received   atomic.Int64 // bytes
 	gap        atomic.Int64
 	longestGap *atomic.Int64
 	timer      *time.Timer
@@ -86,6 +87,7 @@ type watchedReader struct {
 func (w watchedReader) Read(p []byte) (int, error) {
 	n, err := w.Reader.Read(p)
 	if n > 0 {
+		w.dog.received.Add(int64(n))
 		w.dog.Hear()
 	}
 	return n, err

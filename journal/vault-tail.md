@@ -1,0 +1,27 @@
+# Repeating slow requests, and coming back after an outage
+
+## The problem
+
+A silent request was repeated only after 20 s. When one read in a hundred waited 10 s, a sync with a floor of 4 s took 2.7 floors.
+Each refused request also backed off alone, for up to 10 s. After a brown-out of 15 s the last peer began 9 s late, and the night took 2.1 to 2.3 floors
+where 1.8 was possible.
+
+## Slow requests
+
+The options were to race a twin against the slow request, or to close it and ask again. We close it.
+
+- A twin that loses is billed in full, and two answers would have to share one buffer. A closed request that has had no answer is seldom billed.
+- An open request also holds back `saved` for its piece, and then `done` for up to two seconds.
+- Closing uses the path that a cut connection already takes, so it also covers an answer that stalls or drips half-way.
+
+A fixed timeout, or a multiple of the usual time alone, would repeat everything when a throttle's first burst runs out. So the rule asks for
+evidence that this request is unlucky: a later one has overtaken it. The last requests of a sync have nothing behind them, so one at a time is repeated as a probe.
+TCP finds lost packets in the same two ways.
+
+A repeat is paid from the peer's credit, by `budget.Repeat`. An allowance on top of the ceiling would have changed every figure of `mete plan`.
+
+## Outages
+
+The first idea was to wake a peer when a neighbour's request gets through. But in a brown-out most peers are still listing, and have no neighbours yet.
+So each process keeps one scout whose gap grows with the outage, and every answer wakes one more request. Waking all of them would hammer a vault that
+allows only a few requests at once. The bound on requests also recovers faster: after 32 answers in a row it rises by one for each, and not by an eighth.
