@@ -34,7 +34,7 @@ The reader found three gaps in the port of `replica`'s tests, and the author clo
 ## Asks for less, with a reason
 | Test | What is no longer shown | Reason |
 |---|---|---|
-| `TestAJobThatComesBackHasWhatItHadJotted` | That a spot check, or a page of a seal's table, survives if it was only in the unsynced log | An entry with no fact is no longer trusted. At worst that chunk or page is read again |
+| `TestAJobThatComesBackHasWhatItHadJotted` | That a spot check, or a page of a seal's table, survives if it was only in the unsynced log | An entry with no fact is no longer trusted. The test now makes the two calls that the pipeline makes for a spot check. Its page had false bytes, which the import now refuses, so **`TestAJottedPageOfASealIsNotBoughtAgain` restores that case** with a true page |
 | `TestADeferredVersionGivesAFileThatNoNewerHas` | That a version which can add nothing is not opened | No finished version's job is opened any more, only its log and outline |
 
 ## Outside checks
@@ -46,48 +46,48 @@ The reader found three gaps in the port of `replica`'s tests, and the author clo
 
 ## Test names that are gone since a45b5564
 
-Each of these was renamed, merged or deleted in the commit beside it. The table does not yet name each replacement, or show that it is as strict.
+Each of these was renamed, merged or deleted in the commit beside it. A model tester read each old body beside its heir.
 
-| Test | Commit |
-|---|---|
-| `TestABackupThatIsRestoredInPlaceIsNoRollback` | 17602c6e Let jobs hold versions, and record where current was pointed |
-| `TestABookmarkOpensTheSameFiles` | 7c194366 Judge saved bytes by their facts |
-| `TestAChmodThatChangesNoBitStandsBelowTheTop` | 547b9f47 Record access, and stop inferring it |
-| `TestACopyCoversOnlyJobsThatAssumeAsMuch` | 7c194366 Judge saved bytes by their facts |
-| `TestACrashWhileALapsedMachineIsShutOutLosesNothing` | c2c68635 Have the next holder of a shared output work under new names |
-| `TestADeferredVersionIsOpenedOnlyForAFileThatNoNewerHas` | 7c194366 Judge saved bytes by their facts |
-| `TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces` | 2aa6d0bb Check a file by a digest that only its reads show |
-| `TestAFileFromALaggingMirrorIsRefused` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
-| `TestAFileIsNamedAsInEarlierReleases` | 2639ffb7 Let peers of different shapes share a job |
-| `TestAFileMayLeaveASealedTreeWhoseServerFailsOnUnknownNames` | aa3d66cc Accept more sound releases, and list the supported sources |
-| `TestAFileMayLeaveAServerThatSuggestsOtherNames` | aa3d66cc Accept more sound releases, and list the supported sources |
-| `TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames` | aa3d66cc Accept more sound releases, and list the supported sources |
-| `TestAFileThatMayNotBeReplacedStopsNoTakeover` | c2c68635 Have the next holder of a shared output work under new names |
-| `TestAForgeryThatWasImportedTwiceIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
-| `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
-| `TestAGuestThatFindsTooManyLiarsTellsItsHost` | 7c194366 Judge saved bytes by their facts |
-| `TestAJobThatAnEarlierReleaseRefutedIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
-| `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
-| `TestALateWriteMissesAFileThatThereIsNoRoomToCopy` | c2c68635 Have the next holder of a shared output work under new names |
-| `TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
-| `TestALinkToNothingMayBeTheMarker` | aa3d66cc Accept more sound releases, and list the supported sources |
-| `TestAMirrorLagsWhateverTheIndexesZone` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
-| `TestAMirrorMayBeFilledBeforeTheListedTree` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
-| `TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
-| `TestAPeerOfAnotherReleaseIsNamedAndStillServed` | 3b86aeb3 Go to protocol mete/10, and mend the wrong answers of status and stage |
-| `TestAReadRoundBorrowedChunksStaysAReadInTheNextJob` | 7c194366 Judge saved bytes by their facts |
-| `TestARemnantOfAHashedFileDoesNotPassForReadTwice` | 7c194366 Judge saved bytes by their facts |
-| `TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned` | 17602c6e Let jobs hold versions, and record where current was pointed |
-| `TestAServerDoesNotTrustAnImagesTimes` | fa159909 Have the vault go by the bytes where times prove nothing |
-| `TestASingleFileMayHaveANamesakeAtTheTopOfItsList` | aa3d66cc Accept more sound releases, and list the supported sources |
-| `TestAVaultThatLeavesOutInodesGivesItsFormerETags` | fa159909 Have the vault go by the bytes where times prove nothing |
-| `TestAVaultVouchesForNoVersionThatHasNoChangeTime` | fa159909 Have the vault go by the bytes where times prove nothing |
-| `TestAnIndexEastOfUTCMayLeadToAMirrorThatKeepsNoTimes` | 61bc5cb6 Refuse a mirror whose lag the index cannot show |
-| `TestAnUnmarkedRemnantOfAnEarlierReleaseMakesNoOwnRead` | 7c194366 Judge saved bytes by their facts |
-| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` | 17602c6e Let jobs hold versions, and record where current was pointed |
-| `TestOnlyJobsOfTheSamePiecesAndTrustAreInterchangeable` | 7c194366 Judge saved bytes by their facts |
-| `TestOnlyTheNewestUnfinishedJobsStayOpen` | 7c194366 Judge saved bytes by their facts |
-| `TestOwnReadsOutlastAWrongGuessFromASealedJob` | 7c194366 Judge saved bytes by their facts |
-| `TestReadHashesAreTheSameInAFileAsInMemory` | 7c194366 Judge saved bytes by their facts |
-| `TestTakingOtherUsersKeepsADenial` | 547b9f47 Record access, and stop inferring it |
-| `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` | 7c194366 Judge saved bytes by their facts |
+| Test | Commit | Its heir, or why it needs none |
+|---|---|---|
+| `TestABackupThatIsRestoredInPlaceIsNoRollback` | 17602c6e | It was an expected failure. A restored link with no record is now a reported pin, which `TestARestoredBackupPinsTheLinkOnlyIfItLacksTheRecord` asserts |
+| `TestABookmarkOpensTheSameFiles` | 7c194366 | `TestAStandInOpensTheSameFiles`, with the same assertions |
+| `TestAChmodThatChangesNoBitStandsBelowTheTop` | 547b9f47 | It was an expected failure, since no program can see such a `chmod`. `TestAnOverrideKeepsClosedWhatTheSourceOpens` asserts the way on |
+| `TestACopyCoversOnlyJobsThatAssumeAsMuch` | 7c194366 | Six of its nine rows are in `TestWhatIsInherited` and `TestAJobThatTakesNoRiskDoesNotClearWhatItInherits`. The three that start from trusted orders had no heir, and are **restored** in the first |
+| `TestACrashWhileALapsedMachineIsShutOutLosesNothing` | c2c68635 | `TestAKillOrAPowerCutWhileALapsedMachineIsShutOutLosesNothing`, with six seeds at each operation |
+| `TestADeferredVersionIsOpenedOnlyForAFileThatNoNewerHas` | 7c194366 | `TestADeferredVersionGivesAFileThatNoNewerHas` has its first half. The subject of the second, `openIfUseful`, is deleted |
+| `TestADigestThatOnlyReadsShowChecksAFileOfSeveralPieces` | 2aa6d0bb | `TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy`, which demands what the old one expected to fail |
+| `TestAFileFromALaggingMirrorIsRefused` | 61bc5cb6 | The rows "a day behind" of `TestAFileWithNoHashComesOnlyFromAMirrorThatIsSeenToBeCurrent` |
+| `TestAFileIsNamedAsInEarlierReleases` | 2639ffb7 | `TestAFileIsNamedAsTheProtocolHasIt`, which pins the bytes of the new protocol |
+| `TestAFileMayLeaveASealedTreeWhoseServerFailsOnUnknownNames` | aa3d66cc | It was an expected failure. `TestAPeerNamesTheWayOnIfItsServerFailsOnADroppedName` asserts the wait and its way on |
+| `TestAFileMayLeaveAServerThatSuggestsOtherNames` | aa3d66cc | The row "suggests like names" of `TestAFileMayLeaveWhateverTheServerAnswersForUnknownNames`, which demands success |
+| `TestAFileMayLeaveAnHTMLIndexWhoseServerDeniesUnknownNames` | aa3d66cc | The row "denies them" of that test |
+| `TestAFileThatMayNotBeReplacedStopsNoTakeover` | c2c68635 | `TestAReadOnlyStageStopsNoTakeover`, which has a real read-only folder in place of a failing rename |
+| `TestAForgeryThatWasImportedTwiceIsNotBelieved` | 7c194366 | The two rows "dea0d410" of `TestWhatAnEarlierReleasesQuorumsSettled` |
+| `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` | 7c194366 | Its two rows "991d55c" |
+| `TestAGuestThatFindsTooManyLiarsTellsItsHost` | 7c194366 | The second half of `TestARefutedCopyDoesNotStandForANewSeed`, which also checks the next import |
+| `TestAJobThatAnEarlierReleaseRefutedIsNotBelieved` | 7c194366 | The rows "0790001 in a small fleet" and "which met too many liars" of `TestWhatAnEarlierReleasesQuorumsSettled` |
+| `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` | 61bc5cb6 | The row "HTML, with no times" of `TestAFileWithNoHashComesOnlyFromAMirrorThatIsSeenToBeCurrent` |
+| `TestALateWriteMissesAFileThatThereIsNoRoomToCopy` | c2c68635 | It was an expected failure. `TestAHolderThatCannotCopyAFileStopsAndSaysHowToGoOn` asserts the stop |
+| `TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed` | 3b86aeb3 | It was an expected failure. `TestAllTheSeedsThatAReturningLiarGetsShareOneRisk` bounds the risk of 200 returns |
+| `TestALinkToNothingMayBeTheMarker` | aa3d66cc | It was an expected failure. `TestALinkToNothingIsNoMarker` asserts the refusal and its way on |
+| `TestAMirrorLagsWhateverTheIndexesZone` | 61bc5cb6 | Its subject, the inference of time zones, is deleted. Every such mirror is now refused |
+| `TestAMirrorMayBeFilledBeforeTheListedTree` | 61bc5cb6 | It was an expected failure. The rows "filled first" assert the refusal, and an exact copy with `--allow mirror` |
+| `TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid` | 3b86aeb3 | It was an expected failure about fleets of two releases, which the new protocol refuses |
+| `TestAPeerOfAnotherReleaseIsNamedAndStillServed` | 3b86aeb3 | `TestAPeerOfAnotherProtocolIsNamedAndRefused`, which asserts the new rule |
+| `TestAReadRoundBorrowedChunksStaysAReadInTheNextJob` | 7c194366 | `TestASealJobInBetweenDoesNotCheckARead`, with the same last assertion. The marks that the first one read are deleted |
+| `TestARemnantOfAHashedFileDoesNotPassForReadTwice` | 7c194366 | `TestTheBeginningOfAHashedFilesPieceDoesNotPassForReadTwice`, which asks the next job itself |
+| `TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned` | 17602c6e | Its subject, pruning by the hook's goroutine, is deleted. `TestAHoldThatRacesWithPruningKeepsItsVersion` has the race that is left |
+| `TestAServerDoesNotTrustAnImagesTimes` | fa159909 | Its subject, `TrustsFineTimes`, is deleted. The table in `remount_linux_test.go` has squashfs and EROFS |
+| `TestASingleFileMayHaveANamesakeAtTheTopOfItsList` | aa3d66cc | `TestASingleFileMayHaveANamesakeInItsList`, which demands success |
+| `TestAVaultThatLeavesOutInodesGivesItsFormerETags` | fa159909 | Its subject is deleted. The changelog gives the cost, which is one more read |
+| `TestAVaultVouchesForNoVersionThatHasNoChangeTime` | fa159909 | `TestAVaultInMemoryServesItsHashes` and `TestAVaultInMemoryServesNoOtherBytesUnderAVersion`, since such a version now follows the bytes |
+| `TestAnIndexEastOfUTCMayLeadToAMirrorThatKeepsNoTimes` | 61bc5cb6 | It was an expected failure. The row "HTML, east of UTC and sound" asserts the refusal and its way on |
+| `TestAnUnmarkedRemnantOfAnEarlierReleaseMakesNoOwnRead` | 7c194366 | `TestARemnantDoesNotBecomeAnOwnRead`, with one more assertion |
+| `TestAnUnpackedBackupWithNoHistoryIsNoRollback` | 17602c6e | `TestARestoredBackupPinsTheLinkOnlyIfItLacksTheRecord`. The outcome for a backup with no record changed on purpose; see [holds-and-pins](holds-and-pins.md) |
+| `TestOnlyJobsOfTheSamePiecesAndTrustAreInterchangeable` | 7c194366 | `TestWhichJobsHaveTheSamePieces`. Its two rows about trust are in `TestACopyThatRestsOnHashesTakesAGuestThatBelievesLess` and `TestWhatIsInherited` |
+| `TestOnlyTheNewestUnfinishedJobsStayOpen` | 7c194366 | `TestArchivedJobsKeepNoListsInMemory`, which allows no list where the old one allowed two |
+| `TestOwnReadsOutlastAWrongGuessFromASealedJob` | 7c194366 | Seed 1231 of `TestSequencesThatOnceBoughtAChunkAgain`, which demands success |
+| `TestReadHashesAreTheSameInAFileAsInMemory` | 7c194366 | Its subject is deleted. `TestAnIndexGivesBackEachFilesFactsThoughMostLieOnDisk` tests what took its place |
+| `TestTakingOtherUsersKeepsADenial` | 547b9f47 | `TestAnIntersectionKeepsADenial`, with the same case |
+| `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` | 7c194366 | The rows "under orders that liars knew" and "the same, and then no risk" of `TestWhatAnEarlierReleasesQuorumsSettled` |

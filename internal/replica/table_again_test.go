@@ -40,3 +40,28 @@ func TestAPageOfASealOutlastsANewRoster(t *testing.T) {
 		}
 	})
 }
+
+// The job was killed in a slow sync, so only its unsynced log names the page.
+func TestAJottedPageOfASealIsNotBoughtAgain(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, underSeal(20, "1"))
+	page, _ := j.Pages()
+	p, data := truth(j, page)
+	j = newJob(t, func(s *job.Spec) { underSeal(20, "1")(s); s.SealPages[0] = p.Root })
+	for name, between := range map[string]*job.Job{"a restart": j, "another job": newJob(t, moreLiars)} {
+		out := filepath.Join(t.TempDir(), "out")
+		work(t, out, j, func(d *depot.Depot) {
+			d.Charge(1, 0)
+			jot(t, d, j, page, data, true)
+		})
+		for _, next := range []*job.Job{between, j} {
+			_, err := takeUp(t.Context(), out, next, depot.Policy{}, nil)
+			check(t, err)
+		}
+		work(t, out, j, func(d *depot.Depot) {
+			if !has(d, j, j.Layout.Piece(page).FirstChunk) {
+				t.Errorf("after %s the page must be bought again", name)
+			}
+		})
+	}
+}
