@@ -56,6 +56,7 @@ func (h *importer) takeFromJob(r *Replica, sameSeal bool) error {
 	if r.night.GoesOn(r.Job, h.job) && r.reads > h.reads {
 		h.reads = r.reads
 		depot.KeepRecord(h.store, budget.InheritedRecord)
+		depot.KeepRecord(h.store, budget.ResolvingRecord(r.resolving))
 	}
 	// A job that was done may find that its fleet has left. Without their done messages it would never leave.
 	if fresh && r.Published() && r.root == h.out && r.night.Job == h.job.ID {

@@ -16,7 +16,7 @@ var InheritedRecord = []byte{'I', 0}
 
 func (b *Budget) recoverInherited(records [][]byte) {
 	j := b.view.Job
-	b.overspent = b.spent+int64(j.PieceChunks) > b.credit.Calm && j.Peers-j.Faulty > 1 && j.Rule != job.Direct &&
+	b.overspent = b.spent-b.resolving+int64(j.PieceChunks) > b.credit.Calm && j.Peers-j.Faulty > 1 && j.Rule != job.Direct &&
 		slices.ContainsFunc(records, func(r []byte) bool { return slices.Equal(r, InheritedRecord) })
 }
 

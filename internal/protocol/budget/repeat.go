@@ -8,7 +8,7 @@ import "mete/internal/job"
 // Under MaxReads a repeat must also leave room for all the other reads that the credit could still be spent on, since
 // a quicker answer is not worth a job that cannot finish.
 func (b *Budget) Repeat(chunks int64) bool {
-	others := b.priced(b.view.Job.Layout.Chunks()) - b.spent + b.repeated + b.checks
+	others := b.priced(b.view.Job.Layout.Chunks()) - b.spent + b.resolving + b.repeated + b.checks
 	if b.view.Job.Rule != job.Direct {
 		left := b.Credit() - (b.spent - b.checks) - chunks
 		if left < 0 {

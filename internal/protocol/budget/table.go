@@ -21,7 +21,7 @@ func (b *Budget) Deserted() {
 	// What it holds may be a guess that the table refutes, and then it needs the rest of its ceiling for the data.
 	b.wholeTable = !j.Seats && mostGated(j, end-first) >= end-first
 	if b.hadFinished {
-		needed := b.spent + int64(j.Liars*j.PieceChunks) // a false report from each
+		needed := b.spent - b.resolving + int64(j.Liars*j.PieceChunks) // a false report from each
 		for page := range b.lacking(verify.Page).All() {
 			needed += b.chunks(page)
 		}
