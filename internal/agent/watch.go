@@ -95,6 +95,8 @@ func (a *agent) rest(ctx context.Context) {
 	if m := a.terms.Manifests; m.HasSeal() && m.Release == nil && m.Local() {
 		localSeal = time.Tick(checkLocalSeal)
 	}
+	vouched, stopAsking := a.keepAsking(ctx)
+	defer stopAsking()
 	for load := nextLoad(); ; {
 		var look, check <-chan time.Time
 		if !a.due.IsZero() {
@@ -117,6 +119,8 @@ func (a *agent) rest(ctx context.Context) {
 		case <-a.notifier.orders:
 			a.urged = true
 			a.obey()
+		case <-vouched:
+			a.lookBy(time.Now())
 		case <-a.freshness.wanted:
 			a.lookBy(time.Now())
 		case <-a.stale:
