@@ -4,7 +4,7 @@ groups:
   - name: mete
     rules:
       - alert: MeteNodeFaulty
-        expr: sum(mete_fleet_peers{state=~"convicted|differs|failed|waiting"}) without (region) > 0
+        expr: sum(mete_fleet_peers{state=~"convicted|differs|failed|rejected|waiting"}) without (region) > 0
         for: 10m
         annotations:
           summary: "Nodes in the state {{ $labels.state }}: {{ $value }}. Run mete status for the reason."

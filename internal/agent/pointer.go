@@ -19,6 +19,7 @@ import (
 	"mete/internal/resolve"
 	"mete/internal/source"
 	"mete/internal/state"
+	"mete/internal/status"
 	"mete/internal/watch"
 )
 
@@ -37,6 +38,17 @@ type namedRelease struct {
 	interim bool
 	// other is the second release that the pointer names, if any.
 	other string
+	// to is the glob of the roll-out, if this is its release.
+	to string
+}
+
+// described returns the release as 'mete status' shows it.
+func (n namedRelease) described() status.Release {
+	r := status.Release{Name: n.Name, Time: n.Time, Digest: n.Digest, Move: n.move, To: n.to}
+	if n.to != "" {
+		r.Current = n.other
+	}
+	return r
 }
 
 func (n namedRelease) same(o namedRelease) bool {
@@ -165,14 +177,14 @@ func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
 	if err != nil {
 		return namedRelease{}, err
 	}
-	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, withheld: p.For(name) != &p.Rollout.Release}
+	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, withheld: p.For(name) != &p.Rollout.Release, to: p.Rollout.To}
 	if p.Current == nil {
 		return next, nil
 	}
 	next.other = p.Current.Name
 	first := namedRelease{Release: *p.Current, move: p.Serial, withheld: !next.withheld && a.versions.current() != (version{}), interim: true, other: next.Name}
 	rejected := a.syncing != nil && a.syncing.named.move == p.Serial && a.standing.rejectionOf(func(r *rejection) bool { return r.release == first.Name }) != nil
-	if v := a.versions.folderOf(first.Name); rejected || a.versions.keeps(first.Release) && (first.withheld || a.versions.confirm(v, p.Serial)) {
+	if v := a.versions.folderOf(first.Name); rejected || a.keepsSound(first) && (first.withheld || a.versions.confirm(v, p.Serial)) {
 		return next, nil
 	}
 	return first, nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
@@ -28,8 +29,7 @@ const releasesDir = "releases"
 // A label says which release a version holds.
 type label struct {
 	Release repo.Release
-	// Job is the ID under which the version was last served, and Terms stands for the roster and the flags that the ID was made with.
-	Job, Terms string
+	Table   dataset.Hash // under which the version is lent; see lend.TableOf
 }
 
 var labelNote = state.Gob[label]("note-release")
@@ -99,9 +99,9 @@ func (s *versions) runsIn(ctx context.Context, v version, j *job.Job, p depot.Po
 	return v == versionOf(v.serial, j) || replica.Serves(ctx, s.path(v), j, p)
 }
 
-// setLabel records a version's release and its job.
+// setLabel records a version's release.
 func (s *versions) setLabel(v version, l label) error {
-	if was := s.labelOf(v); was.Job == l.Job && was.Terms == l.Terms && was.Release.Name == l.Release.Name && was.Release.Seal == l.Release.Seal {
+	if was := s.labelOf(v); was.Table == l.Table && was.Release.Name == l.Release.Name && was.Release.Seal == l.Release.Seal {
 		return nil
 	} else if err := createState(s.path(v)); err != nil {
 		return err

@@ -22,7 +22,7 @@ type statusFlags struct {
 	web       string
 	options   status.Options
 	wait      time.Duration
-	tolerate  uint16
+	tolerate  status.Tolerance
 	all, json bool
 }
 
@@ -31,7 +31,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --fleet FILE --key FILE",
 		Short: "Show how the whole fleet is doing, here or on a web page",
-		Long: `Status asks every peer how it is doing, at the peer's own port, and sums up:
+		Long: `Status asks every peer how it is doing, at the peer's own port. It leads with the release and its age,
+how many nodes are current, behind, rejected or down, and what the sync cost. Then come the
 progress by zone, who is slow, silent, failed or convicted, the reads, and the time left.
 It finds the followers by asking each node whom it has met.
 Any peer's key will do, even one in use, or a --secret or --cert that the roster trusts.
@@ -42,7 +43,7 @@ with the version found there, or with 3 if the time runs out first.
 Without --wait it fails only if no peer answers.`,
 		Example: `  mete status --fleet fleet.json --key a1.key
   mete status --fleet fleet.json --key a1.key --web 7947
-  mete status --config /etc/mete/mete.toml --wait 2h && analyse
+  mete status --config /etc/mete/mete.toml --wait 2h --tolerate 1% && analyse
   mete status --config /etc/mete/mete.toml --json | jq .states`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -70,9 +71,9 @@ func (s *statusFlags) register(f *pflag.FlagSet) {
 	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and costs one listing of the vault.
 	// Give it after publishing a release. See journal/knowing-how-it-went.md.
 	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every peer to be done, and exit with status 3 if some are not")
-	// Keeps a follower that lies, or is broken, from failing --wait. Off, since status cannot tell a liar from a node that really lacks
+	// Keeps a node that is down, is broken or lies from failing --wait. Off, since each such node may really lack
 	// the data. Give it where the next step can do without a few nodes. See journal/status.md.
-	f.Uint16Var(&s.tolerate, "tolerate", 0, "let --wait succeed while up to `N` nodes that are not on a roster are not done")
+	f.Var(&s.tolerate, "tolerate", "let --wait succeed while up to `N` nodes, or N% of them, are not done")
 	// These two only choose what is printed, so there is no gain to measure. They are off so that 800 peers fit on a screen. Give --all to
 	// look for one peer, and --json to a program. See journal/status.md.
 	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
@@ -128,7 +129,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		}
 		waiting, cancel := context.WithTimeout(ctx, left)
 		defer cancel()
-		view = watcher.Await(waiting, int(s.tolerate))
+		view = watcher.Await(waiting, s.tolerate)
 	} else {
 		view = watcher.Refresh(ctx)
 	}
@@ -137,7 +138,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	} else {
 		err = view.WriteText(out, s.all)
 	}
-	if rest := view.Unfinished(int(s.tolerate)); err == nil && s.wait > 0 && rest != "" {
+	if rest := view.Unfinished(s.tolerate); err == nil && s.wait > 0 && rest != "" {
 		if ctx.Err() != nil {
 			return errors.New("stopped while " + rest)
 		}

@@ -14,7 +14,7 @@ const (
 	Saved     Kind = "saved"     // the chunks in Ranges are verified and durable, and will not be read again
 	Convicted Kind = "convicted" // Peer has been proved to lie: Reason, Evidence
 	Waiting   Kind = "waiting"   // the job makes no progress: Reason
-	Mismatch  Kind = "mismatch"  // Peer works on another job: Reason, and that job's ID if the peer has asked the vault for something else
+	Mismatch  Kind = "mismatch"  // Peer works on another job: Reason
 	SetAside  Kind = "set_aside" // files that were in the way have been moved: Path, Names
 	Failed    Kind = "failed"    // the job cannot succeed: Reason
 	Done      Kind = "done"      // the copy is complete and in place: Digest, Job, Reads and the counts of bytes

@@ -324,9 +324,7 @@ func TestPeersServeTheReleasesThatTheyKeep(t *testing.T) {
 				r.reach("B", r.Peers...)
 				meanwhile(r)
 				time.Sleep(10 * time.Second)
-				if r.Vault.TakeBill(); r.Peers[0].Count("serving a kept release") > 0 {
-					r.Error("it reads back a release that nobody has asked for")
-				}
+				r.Vault.TakeBill()
 				followers[0].Get("--release", "A").AwaitExit(0)
 				followers[1].Agent("--release", "A")
 				r.reach("A", followers[1])
@@ -392,15 +390,13 @@ func TestAFleetWithNoRosterServesAKeptRelease(t *testing.T) {
 		r.publish("B", "B")
 		r.reach("B", nodes[:3]...)
 		time.Sleep(time.Minute)
-		if r.Vault.TakeBill(); nodes[0].Count("serving a kept release")+nodes[1].Count("serving a kept release") > 0 {
-			f.Error("they read back a release that nobody needs")
-		}
+		r.Vault.TakeBill()
 		nodes[3].Get("--release", "A", "--members", "3").AwaitExit(0)
 		r.expectNoData()
 	})
 }
 
-func TestANodeThatLagsNeitherStartsNorHidesARequestForAKeptRelease(t *testing.T) {
+func TestANodeThatLagsDoesNotHideARequestForAKeptRelease(t *testing.T) {
 	runReleases(t, 1, nil, func(r releaser) {
 		followers := r.Followers(2)
 		cached, old := r.cachePointer(), r.pointer()
@@ -409,9 +405,7 @@ func TestANodeThatLagsNeitherStartsNorHidesARequestForAKeptRelease(t *testing.T)
 		cached.Store(&old)
 		followers[0].Agent(r.flags...)
 		r.Peers[0].Await(`"event":"mismatch"`)
-		if r.stayOn("B", r.Peers[0]); r.Peers[0].Count("serving a kept release") > 0 {
-			r.Error("it reads back a release that nobody needs")
-		}
+		r.stayOn("B", r.Peers[0])
 		followers[0].Stop()
 		cached.Store(nil)
 		followers[1].Get("--release", "A").AwaitExit(0)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"strings"
 
 	"mete/internal/dataset"
 	"mete/internal/wire"
@@ -40,6 +41,9 @@ func (j *Job) OtherVersions(other wire.Terms) (tag string, only bool) {
 	}
 	return other[termVersions], len(j.SealPages) == 0
 }
+
+// IsChoice reports whether this peer has asked the vault for a release by its name, or for only some files. Those end its Request.
+func (j *Job) IsChoice() bool { return j.Request != "" && !strings.HasSuffix(j.Request, " ") }
 
 // OtherRequests reports whether two nodes are known to have asked the vault for different things.
 func OtherRequests(a, b wire.Terms) bool {

@@ -75,7 +75,7 @@ func (p *process) route(hello *tls.ClientHelloInfo) (*Host, routes, Route) {
 			return h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job && datasetLabel(h.name) == name
 		},
 		func(h *Host) bool {
-			return name == anyLabel && job != anyLabel && h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job
+			return name == anyLabel && job != anyLabel && (h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job || h.answersTo(job))
 		},
 		func(h *Host) bool { return datasetLabel(h.name) == name },
 		func(h *Host) bool { return h.name == "" || name == anyLabel },

@@ -76,7 +76,10 @@ func (n *Node) onFleetDone() {
 	if n.failure != nil {
 		n.stop(n.failure)
 	} else if n.cfg.Linger == UntilFleetDone {
-		n.workers.Go(n.leave)
+		n.workers.Go(func() {
+			n.loans.stayForBorrowers()
+			n.leave()
+		})
 	}
 }
 

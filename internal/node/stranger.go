@@ -2,11 +2,16 @@ package node
 
 import (
 	"fmt"
+	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 )
+
+// loanExpected is how long a follower looks for a lender, before it reports the nodes that work on other jobs.
+const loanExpected = 3 * time.Second
 
 // stranger tells the operator why another node cannot work with this one.
 func (n *Node) stranger(e step.Stranger) {
@@ -24,9 +29,13 @@ func (n *Node) stranger(e step.Stranger) {
 		}
 		reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or a hash for every file and --ignore-etags"
 	}
-	mismatch := event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason}
-	if job.OtherRequests(e.Hello.Terms, n.job.Terms()) { // otherwise it is only ahead of this node, or behind it
-		mismatch.ID = fmt.Sprintf("%.16x", e.Hello.Job)
+	n.loans.metOther.Store(true)
+	// A follower may ask for another release or other files than its fleet. That is no fault if a loan follows.
+	if n.job.Rule == job.Seal && job.OtherRequests(e.Hello.Terms, n.job.Terms()) && (e.Peer == step.Follower || n.cfg.Follows()) {
+		n.loans.apart.Store(n.cfg.Follows() && n.job.IsChoice())
+		if backoff.Sleep(n.ctx, loanExpected) != nil || n.loans.active() || !n.cfg.Follows() {
+			return
+		}
 	}
-	n.report(mismatch)
+	n.report(event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason})
 }

@@ -16,6 +16,9 @@ func (n *Node) whyWaiting(reason string) string {
 	if reason != "" && n.cfg.Access.Retired(n.cfg.Key) {
 		return "this peer's key is no longer on the roster, so the others refuse it; restart it with the key that the roster has for it"
 	}
+	if reason != "" && n.loans.apart.Load() && n.loans.borrower.FoundNobody() {
+		reason = "no node that it has reached keeps this release, or these files of it; " + reason
+	}
 	if reason != "" && len(n.cfg.Network.Join) > 0 {
 		if port, lacks := n.mesh.Host().LacksPort(); lacks {
 			reason += "; port " + port + " is not free on this machine, so others cannot find this node through --join until it is"

@@ -65,7 +65,7 @@ func (v *View) planChecks() {
 	var agents []*Peer
 	readers := map[string][]*Peer{}
 	for i := range v.Peers {
-		if p := &v.Peers[i]; p.agent {
+		if p := &v.Peers[i]; p.agent && !p.fixed {
 			if agents = append(agents, p); p.sound() {
 				readers[p.mirror] = append(readers[p.mirror], p)
 			}
@@ -81,7 +81,7 @@ func (v *View) planChecks() {
 		mirror, vouches := v.panelOf(agents, own)
 		v.panels = append(v.panels, mirror)
 		for _, p := range agents {
-			p.mustCheck = !vouches && !p.isMember()
+			p.mustCheck = !vouches && !p.isMember() || p.unvouched
 		}
 	}
 }

@@ -20,7 +20,7 @@ func TestAConvictIsDoneOnlyOnTheTermsOfAnyOtherPeer(t *testing.T) {
 		spoil(n.reports[3])
 		v := n.view()
 		wantStates(t, v, Done, Done, Done, Convicted)
-		if rest := v.Unfinished(0); (rest == "") != (name == "") {
+		if rest := v.Unfinished("0"); (rest == "") != (name == "") {
 			t.Errorf("%q leaves %q", name, rest)
 		}
 	}

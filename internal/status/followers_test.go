@@ -102,11 +102,13 @@ func TestALyingFollowerMovesNoTotalAndCanBeTolerated(t *testing.T) {
 	if v.Cost != honest.Cost || v.Reads.Total != honest.Reads.Total || v.Succeeded != honest.Succeeded || v.FollowersCost != lie.Cost {
 		t.Errorf("it has made the cost %v, the reads %d and the last success %d", v.Cost, v.Reads.Total, v.Succeeded)
 	}
-	if !strings.Contains(v.Unfinished(0), "liar. Those are followers") || v.Unfinished(1) != "" {
-		t.Errorf("with none tolerated: %q; with one: %q", v.Unfinished(0), v.Unfinished(1))
+	if !strings.Contains(v.Unfinished("0"), "liar. Those are followers") || v.Unfinished("1") != "" {
+		t.Errorf("with none tolerated: %q; with one: %q", v.Unfinished("0"), v.Unfinished("1"))
 	}
 	n.reports[1].Done = false
-	if newView(n.roster, append(n.records(), liar)).Unfinished(9) == "" {
-		t.Error("a member that is not done was tolerated")
+	for tolerated, succeeds := range map[Tolerance]bool{"1": false, "2": true, "49.9%": false, "50%": true} {
+		if rest := newView(n.roster, append(n.records(), liar)).Unfinished(tolerated); (rest == "") != succeeds {
+			t.Errorf("with two of four not done, --tolerate %s says %q", tolerated, rest)
+		}
 	}
 }

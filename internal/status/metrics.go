@@ -124,6 +124,10 @@ func (s *scrape) peer(r *Report) {
 	if r.SinceLook > 0 {
 		s.add("mete_seconds_since_look", r.SinceLook, "Time since the agent last checked the vault successfully.")
 	}
+	if shown := r.Shown; shown.Release != "" && !shown.Time.IsZero() {
+		s.add("mete_release_timestamp_seconds", float64(shown.Time.Unix()), "When the release in use was published, or outside a repository, when this agent switched to it.")
+		s.add(fmt.Sprintf("mete_release_info{dataset=%s,release=%s}", label(r.Dataset), label(shown.Release)), 1, "Always 1. The labels name the release in use.")
+	}
 	if !r.hasJob() {
 		return
 	}
@@ -150,6 +154,12 @@ func (s *scrape) fleet(v *View) {
 	}
 	for _, g := range v.Regions {
 		s.add(fmt.Sprintf("mete_fleet_held_ratio{region=%s}", label(g.Name)), g.Part, "Mean fraction of the data held by peers that answer or have left.")
+	}
+	for standing, nodes := range []int{v.Nodes.Current, v.Nodes.Behind, v.Nodes.Rejected, v.Nodes.Down} {
+		s.add(fmt.Sprintf("mete_fleet_nodes{standing=%q}", []string{"current", "behind", "rejected", "down"}[standing]), float64(nodes), "Nodes by whether they have the fleet's release.")
+	}
+	if v.Since > 0 {
+		s.add("mete_fleet_release_timestamp_seconds", float64(v.Since), "When the fleet's release was published, or outside a repository, when the median agent switched to it.")
 	}
 	s.add("mete_fleet_agreed", oneIf(v.Agreed), "1 if a majority of the roster reports the same job.")
 	s.add("mete_fleet_doubtful", oneIf(v.Doubt != ""), "1 if the job is under another roster, or the digests disagree and none is proven.")

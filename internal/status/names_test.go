@@ -18,7 +18,7 @@ func TestStatusNamesTheDataAndWhoSpeaksAnotherProtocol(t *testing.T) {
 	var text strings.Builder
 	v := n.view()
 	v.WriteText(&text, false)
-	if rest := v.Unfinished(0); !strings.HasSuffix(rest, "p0, p1, p3") {
+	if rest := v.Unfinished("0"); !strings.HasSuffix(rest, "p0, p1, p3") {
 		t.Errorf("a wait would say %q", rest)
 	}
 	for _, want := range []string{`Dataset +grch38, version 0123456789ab`, `Protocol +mete/10, but it differs on 2 of 6`,

@@ -77,11 +77,13 @@ func TestPageInChromium(t *testing.T) {
 	const markup = `<img src=x onerror="document.title='owned'">`
 	n := newNight(1000, 100)
 	var liars []int
+	published := time.Now().Add(-3 * time.Hour)
 	for i := 5; i < 1000; i += 20 {
 		liars = append(liars, i)
 	}
 	for i, r := range n.reports {
 		r.Convicted, r.Reads = newPeerSet(liars), int64(4000+i*i%1500)
+		r.Dataset, r.Cost, r.Release = "ref", Cost{Bytes: 1e6, Requests: 1}, Release{Name: "monday", Time: published, Move: 1, To: markup, Current: "sunday"}
 		if i%4 == 2 {
 			n.reports[i] = nil
 		}
@@ -96,6 +98,12 @@ func TestPageInChromium(t *testing.T) {
 	b.has(1000, ".cells .cell")
 	b.has(250, ".cells .silent")
 	b.has(50, ".cells .convicted")
+	b.shows("#release", "monday")
+	b.shows("#release-note", "published 3 h ago; only "+markup+" switch to it, and the others stay on sunday")
+	b.shows("#behind", "750")
+	b.shows("#down", "250")
+	b.shows("#cost", "700 MB")
+	b.has(0, "#answer img")
 	b.shows("#job", "40 GB to 1,000 peers")
 	b.shows("#held", "49%")
 	b.shows("#left", "1 min 40 s")
@@ -124,6 +132,7 @@ func TestPageInChromium(t *testing.T) {
 	}
 	n.show(w)
 	b.has(1000, ".cells .done")
+	b.shows("#current", "1,000")
 	b.shows("#left", "Done")
 
 	server.Close()

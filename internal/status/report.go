@@ -24,6 +24,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/lend"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
 	"mete/internal/source/backend"
@@ -86,6 +87,11 @@ type Report struct {
 	Postponed string  `json:"postponed,omitempty"`          // why an agent could not sync a new version now
 	SinceLook float64 `json:"seconds_since_look,omitempty"` // since an agent last checked the vault without trouble
 	Shown     Shown   `json:"shown,omitzero"`
+
+	Release Release `json:"release,omitzero"` // that Job is of
+	// Under a seal, these name its table and the node's choice of files. The second is empty for all the files.
+	Table     string `json:"table,omitempty"`
+	Selection string `json:"selection,omitempty"`
 }
 
 // Shown describes the version that an agent's link current leads to.
@@ -133,18 +139,19 @@ func readReport(from io.Reader) (*Report, error) {
 	j := &r.Job
 	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars), float64(r.Seats),
 		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links),
-		float64(r.Cost.Bytes), float64(r.Cost.Chunks), float64(r.Cost.Requests), float64(r.Cost.Moved), float64(r.Succeeded)} {
+		float64(r.Cost.Bytes), float64(r.Cost.Chunks), float64(r.Cost.Requests), float64(r.Cost.Moved), float64(r.Succeeded), float64(r.Release.Move)} {
 		if n < 0 || n > maxNumber {
 			return nil, errGarbled
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &r.Table, &r.Selection, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
 	r.Behind, r.Place, r.Shown = printable(r.Behind, maxText), printable(r.Place, maxText), r.Shown.printable()
+	r.Release = r.Release.printable()
 	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(entry string) bool { return !mesh.IsFollowerEntry(entry) })
 	return r, nil
 }
@@ -214,6 +221,7 @@ type Reporter struct {
 	made   time.Time
 
 	shown              Shown
+	release            Release // of the next job
 	failure, postponed string
 	waiting            string    // why the next job cannot begin
 	looked             time.Time // zero except in an agent
@@ -234,9 +242,21 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 		ID: short(j.FleetID()), Shape: j.ShapeTag(), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
-	if j.Seats {
+	if r.report.Release = r.release; j.Seats {
 		r.report.Seats = j.Peers
 	}
+	if j.Rule == job.Seal {
+		if r.report.Table = short(lend.TableOf(j)); len(j.Selection) > 0 {
+			r.report.Selection = short(sha256.Sum256(j.Selection))
+		}
+	}
+}
+
+// SetRelease says which release the job of the next Follow is of.
+func (r *Reporter) SetRelease(release Release) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.release = release.printable()
 }
 
 // SetDigest gives the digest of the copy that the job being followed has made.

@@ -66,7 +66,10 @@ func (v *View) writeFollowers(out io.Writer) {
 
 func (v *View) writeSummary(out io.Writer) {
 	j := v.Job
-	fmt.Fprintf(out, "Dataset\t%s, version %s\n", cmp.Or(v.Dataset, unknown), cmp.Or(v.DataVersion, unknown))
+	label, headline := v.headline()
+	fmt.Fprintf(out, "%s\t%s\nNodes\t%s\n", label, headline, v.Nodes.text())
+	v.writeCost(out)
+	fmt.Fprintln(out)
 	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size-v.Followers, j.Liars)
 	if !v.Agreed {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
@@ -81,6 +84,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if v.Digest != "" {
 		fmt.Fprintf(out, "Digest\t%s\n", v.Digest)
 	}
+	if whole := v.Release.Digest; v.selection != "" && whole != "" {
+		fmt.Fprintf(out, "Whole\t%s is the digest of the whole release, of which the members keep a part\n", whole)
+	}
 	if v.LastLeft > 0 && v.TypicalLeft == 0 {
 		fmt.Fprintf(out, "Time left\t%s for the last peer that is moving\n", duration(v.LastLeft))
 	} else if v.LastLeft > 0 {
@@ -94,13 +100,16 @@ func (v *View) writeSummary(out io.Writer) {
 		v.writeFollowers(out)
 	}
 	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
+	v.writeCoverage(out)
+}
+
+func (v *View) writeCost(out io.Writer) {
 	if v.Cost != (Cost{}) {
 		fmt.Fprintf(out, "Cost\t%s\n", v.Cost.text())
 	}
 	if v.FollowersCost != (Cost{}) {
 		fmt.Fprintf(out, "\tthe followers, which may lie, report a further %s\n", v.FollowersCost.text())
 	}
-	v.writeCoverage(out)
 }
 
 // writeCoverage says whose reads the sums include, unless that is the whole roster. Nobody has a list of the other nodes.
@@ -135,7 +144,7 @@ func (v *View) writePeers(out io.Writer, all bool) {
 			continue
 		}
 		held, reads := "-", "-"
-		if p.Counted {
+		if p.Counted || p.apart {
 			held, reads = percent(p.Part), humanize.Comma(p.Reads)
 		}
 		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.zone(), p.State, held, reads, p.remarks())

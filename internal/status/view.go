@@ -45,6 +45,12 @@ const (
 
 // A View is the fleet at one moment. Its figures leave out the convicted, and peers on other jobs.
 type View struct {
+	// Release is what most of the agents on Job are syncing or showing, if they follow a repository.
+	Release Release `json:"release,omitzero"`
+	// Since is the Unix time at which that was published, or else at which the median agent switched to Job's data. Age is in seconds. Both are 0 if that is unknown.
+	Since int64     `json:"since,omitempty"`
+	Age   int64     `json:"age_seconds,omitempty"`
+	Nodes Standings `json:"nodes"`
 	// Job is what most peers say they work on, or nil if none has answered.
 	Job *Job `json:"job"`
 	// Agreed says that more than half of the roster describe Job alike. Otherwise
@@ -80,10 +86,11 @@ type View struct {
 	LastLeft    float64 `json:"last_seconds_left"`
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
 
-	voters  int     // the first so many Peers decide the job and the digest: the roster's, or all if there is none
-	seats   int     // as in Report
-	unheard bool    // there are followers whose addresses are not known
-	panels  []panel // see planChecks
+	voters           int     // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	seats            int     // as in Report
+	table, selection string  // of Job, as in Report
+	unheard          bool    // there are followers whose addresses are not known
+	panels           []panel // see planChecks
 }
 
 // A Group sums up a zone, a region, or the whole fleet.
@@ -142,6 +149,9 @@ type Peer struct {
 	mirror               string // likewise
 	agent, own, checking bool   // as in Report and peerRecord
 	mustCheck            bool   // see planChecks
+	fixed                bool   // it stays on one release while the fleet does not, so its check of the vault shows nothing
+	apart                bool   // see View.apart
+	unvouched            bool   // it keeps a part outside a repository, where the seal's table does not show whether files have been renamed since
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -151,10 +161,11 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.Peers[i] = Peer{Name: p.Name, Region: p.Region, Zone: p.Zone}
 	}
 	v.placeFollowers(roster, records)
-	if v.chooseJob(records[:v.voters]); v.Job == nil { // the members may all have left
-		v.chooseJob(records)
+	if v.chooseJob(records[:v.voters], len(roster.Peers) == 0); v.Job == nil { // the members may all have left
+		v.chooseJob(records, true)
 		v.Agreed = false
 	}
+	v.chooseRelease(records)
 	for i := range records {
 		if v.onJob(&records[i]) && len(roster.Peers) == 0 {
 			v.seats = max(v.seats, records[i].report.Seats)
@@ -181,11 +192,19 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 	v.sumUp(records)
 	v.name(records)
 	v.planChecks()
+	v.findAge()
 	return v
 }
 
 // chooseJob takes the job from the peers that answer now. If none does, it uses the last reports of the rest.
-func (v *View) chooseJob(records []peerRecord) {
+// Among followers, those that keep a part or stay on one release have a say only if there are no others.
+func (v *View) chooseJob(records []peerRecord, followers bool) {
+	hasOwnJob := func(w peerRecord) bool {
+		return w.report.hasJob() && (w.report.Selection != "" || w.report.Release.fixed())
+	}
+	if followers && slices.ContainsFunc(records, func(w peerRecord) bool { return w.report.hasJob() && w.err == nil && !hasOwnJob(w) }) {
+		records = slices.DeleteFunc(slices.Clone(records), hasOwnJob)
+	}
 	answering, all := map[Job]int{}, map[Job]int{}
 	for _, w := range records {
 		if !w.report.hasJob() {
@@ -252,6 +271,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	if r != nil {
 		p.Version, p.Protocol, p.mirror = r.Version, r.Protocol, r.Mirror
 		p.Release, p.Shown = r.Shown.Release, r.Shown.Time
+		p.fixed = r.Release.fixed() && v.Release.Move != 0
 		p.agent, p.get, p.own, p.checking = r.Agent, r.Get, w.own, w.checking
 	}
 	if v.onJob(w) {
@@ -259,13 +279,19 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		if r.Done {
 			p.Digest, p.Behind, p.Note = r.Digest, r.Behind != "", r.Behind
 		}
+	} else if p.apart = v.apart(p, w); p.apart {
+		p.Part, p.Reads, p.Links, p.unvouched = r.part(), r.Reads, r.Links, r.Agent && r.Release.Name == ""
+		if r.Done {
+			p.Digest, p.Behind, p.Note = cmp.Or(r.Release.Digest, r.Digest), r.Behind != "", r.Behind
+		}
 	}
+	fits := v.onJob(w) || p.apart
 	switch {
 	case p.State == Convicted: // as an honest peer can be, for one damaged read
-		p.agrees = p.Digest != "" && (w.err == nil || !r.Agent) && r.Failed == "" && r.Postponed == ""
+		p.agrees = p.Digest != "" && (w.err == nil || !r.Agent) && r.Failed == "" && r.Postponed == "" && !v.onOtherMove(r)
 	case r == nil && w.err == nil:
 		p.State = Unasked
-	case w.err != nil && v.onJob(w) && r.Done && !r.Agent:
+	case w.err != nil && fits && r.Done && !r.Agent:
 		p.State = Left
 	case w.err != nil:
 		p.State, p.Note = Silent, printable(w.err.Error(), maxText)
@@ -279,9 +305,11 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State, p.Note = Failed, r.Failed
 	case r.Postponed != "" && (r.Done || !r.hasJob()):
 		p.State, p.Note = Postponed, fmt.Sprintf("for %v: %s", duration(r.SinceLook), r.Postponed)
-	case !v.onJob(w) && r.hasJob() && r.Job.ID == v.Job.ID && r.Job.Shape != v.Job.Shape:
+	case r.hasJob() && v.onOtherMove(r):
+		p.State, p.Note = Astray, fmt.Sprintf("it is acting on another move of the pointer than most, which gives it %s", r.Release.Name)
+	case !fits && r.hasJob() && r.Job.ID == v.Job.ID && r.Job.Shape != v.Job.Shape:
 		p.State, p.Note = Astray, "it has the same bytes as most, but has found other folders, links or permissions in the vault"
-	case !v.onJob(w):
+	case !fits:
 		p.State = Astray
 		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s)",
 			r.Job.ID, cmp.Or(r.DataVersion, unknown), cmp.Or(r.Dataset, unknown), r.Job.Rule, r.Job.Bytes, r.Job.Roster)
@@ -347,7 +375,7 @@ func (v *View) findSlow() {
 	}
 	typical, _ := medianAndMost(parts)
 	for i := range v.Peers {
-		if p := &v.Peers[i]; p.State == Working && p.Part < typical-slowLag {
+		if p := &v.Peers[i]; p.State == Working && p.Counted && p.Part < typical-slowLag {
 			p.State, p.Note = Slow, fmt.Sprintf("the median peer holds %s", percent(typical))
 		}
 	}
@@ -360,6 +388,7 @@ func (v *View) sumUp(records []peerRecord) {
 	for i, p := range v.Peers {
 		regions.add(p.Region, &p)
 		zones.add(p.zone(), &p)
+		v.Nodes.add(&p)
 		if v.Group.add(&p); p.Follower {
 			v.Followers++
 		}
@@ -370,7 +399,7 @@ func (v *View) sumUp(records []peerRecord) {
 			v.Reads.Direct += float64(v.Job.Chunks)
 		}
 		if i >= v.voters && v.followersMayLie() {
-			if p.Counted {
+			if p.Counted || p.apart {
 				v.FollowersCost = v.FollowersCost.plus(records[i].report.Cost)
 			}
 			continue
@@ -378,8 +407,10 @@ func (v *View) sumUp(records []peerRecord) {
 		if r := records[i].report; r != nil && p.State != Convicted && (i < v.voters || r.Succeeded > 0) {
 			succeeded = append(succeeded, r.Succeeded)
 		}
-		if p.Counted {
+		if p.Counted || p.apart {
 			v.Cost = v.Cost.plus(records[i].report.Cost)
+		}
+		if p.Counted {
 			if !p.Follower {
 				reads, credits = append(reads, p.Reads), append(credits, records[i].report.Credit)
 			}
@@ -387,6 +418,7 @@ func (v *View) sumUp(records []peerRecord) {
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
 		}
 	}
+	v.Nodes.Down += v.unmet()
 	v.Regions, v.Zones = regions.sorted(), zones.sorted()
 	if len(succeeded) > 0 {
 		v.Succeeded = slices.Min(succeeded)

@@ -258,8 +258,8 @@ func TestAPinnedOrRejectedAgentFailsAWaitAndSaysWhy(t *testing.T) {
 		}
 		n.reports[1].Shown = shown
 		v := n.view()
-		if wantStates(t, v, Done, state, Done); !strings.Contains(v.Unfinished(0), "the reason") {
-			t.Errorf("a wait says %q", v.Unfinished(0))
+		if wantStates(t, v, Done, state, Done); !strings.Contains(v.Unfinished("0"), "the reason") {
+			t.Errorf("a wait says %q", v.Unfinished("0"))
 		}
 	}
 }
@@ -293,7 +293,7 @@ func TestAWaitNeedsAnHonestCheckOfEachMirror(t *testing.T) {
 			}
 			records[i].own, records[i].checking = strings.Contains(agent, "*"), strings.Contains(agent, "+")
 		}
-		if rest := newView(n.roster, records).Unfinished(c.tolerated); (rest == "") != c.succeeds {
+		if rest := newView(n.roster, records).Unfinished(Tolerance(fmt.Sprint(c.tolerated))); (rest == "") != c.succeeds {
 			t.Errorf("%s: a wait says %q", c.agents, rest)
 		}
 	}

@@ -5,7 +5,8 @@ package status
 //   - An agent has checked the vault since the command began, and is done with what it found. So has one for each mirror; see checks.go.
 //     A fleet that is known to have only gets needs no check, since no node of it would move to a newer version.
 //   - The job is of the dataset and the roster that were asked for.
-//   - Every node that is known is done with that job, and with the same digest. Silence is not done.
+//   - Every node that is known is done with that job, and with the same digest, under the same move of a repository's pointer. Silence is not done.
+//     The operator may tolerate some nodes, and a follower may have a part or a release of its own; see View.apart.
 
 import (
 	"context"
@@ -16,14 +17,18 @@ import (
 	"mete/internal/backoff"
 )
 
-// finished reports whether a peer has its copy in place, and knows of no newer version.
-func (p *Peer) finished() bool {
-	return (p.State == Done || p.State == Left || p.agrees) && !p.Behind && (p.checking || !p.mustCheck)
-}
+// upToDate reports whether a peer has its copy in place, and knows of no newer version.
+func (p *Peer) upToDate() bool { return (p.State == Done || p.State == Left || p.agrees) && !p.Behind }
+
+// finished is upToDate for a wait, which may also need the peer's own check of the vault.
+func (p *Peer) finished() bool { return p.upToDate() && (p.checking || !p.mustCheck) }
+
+// unmet counts the nodes of --members that nobody has heard from.
+func (v *View) unmet() int { return max(v.seats-v.Size, 0) }
 
 // Unfinished says what keeps the fleet from being known to show the vault's latest version, or is empty if nothing does.
-// So many nodes that are not on a roster are tolerated.
-func (v *View) Unfinished(tolerated int) string {
+// The tolerance covers any nodes, but the vault must still have been checked by agents that are done.
+func (v *View) Unfinished(tolerated Tolerance) string {
 	switch stragglers := v.stragglers(tolerated); {
 	case v.Size == 0:
 		return "no node answers"
@@ -40,10 +45,10 @@ func (v *View) Unfinished(tolerated int) string {
 }
 
 // stragglers names the nodes that have yet to finish, unless they are all tolerated.
-func (v *View) stragglers(tolerated int) string {
+func (v *View) stragglers(tolerated Tolerance) string {
 	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() })
-	unlisted, unknown := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" }), max(v.seats-v.Size, 0)
-	if unlisted && len(peers)+unknown <= tolerated && len(peers) < v.Size {
+	unlisted, unknown := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" }), v.unmet()
+	if len(peers)+unknown <= tolerated.of(v.Size+unknown) && len(peers) < v.Size {
 		return ""
 	}
 	var names []string
@@ -66,7 +71,7 @@ func (v *View) stragglers(tolerated int) string {
 }
 
 // Await refreshes the View until nothing is Unfinished or ctx ends, and returns the last.
-func (w *Watcher) Await(ctx context.Context, tolerated int) *View {
+func (w *Watcher) Await(ctx context.Context, tolerated Tolerance) *View {
 	w.mu.Lock()
 	w.waiting = true
 	w.mu.Unlock()

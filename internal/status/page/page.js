@@ -63,6 +63,29 @@ function warn(text) {
   $("warning").hidden = !text;
 }
 
+function age(seconds) {
+  const [unit, size] = [["days", 86400], ["h", 3600], ["min", 60]].find(([, size]) => seconds >= 2 * size) ?? ["s", 1];
+  return `${Math.floor(seconds / size)} ${unit}`;
+}
+
+function drawAnswer() {
+  const { release, nodes, cost } = view;
+  for (const [standing, n] of Object.entries(nodes)) {
+    $(standing).querySelector("strong").textContent = count(n);
+    $(standing).classList.toggle("some", n > 0);
+  }
+  if (!view.job) return;
+  const notes = [];
+  if (view.since) notes.push(release ? `published ${age(view.age_seconds ?? 0)} ago` : `in use for ${age(view.age_seconds ?? 0)}`);
+  if (release?.to) notes.push(`only ${release.to} switch to it, and the others stay on ${release.current ?? "no release"}`);
+  say("release-title", `${release ? "Release" : "Version"}${view.dataset ? ` of ${view.dataset}` : ""}`);
+  say("release", release?.name ?? view.data_version ?? "–");
+  say("release-note", notes.join("; "));
+  say("cost", bytes(cost.read_bytes));
+  say("cost-note", `from the vault, in ${count(cost.requests)} requests; ${bytes(cost.moved_bytes)} between peers`);
+  document.title = `${count(nodes.current)} of ${count(view.size)} current · mete`;
+}
+
 function drawFigures() {
   const { job, reads } = view;
   if (!job) {
@@ -70,11 +93,9 @@ function drawFigures() {
     return;
   }
   warn(view.doubt ? `Warning: ${view.doubt}.` : view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
-  document.title = `${percent(view.part)} · mete`;
-  const named = view.dataset ? `${view.dataset}, version ${view.data_version} · ` : "";
   const mixed = view.peers_on_other_protocols ? ` · the protocol differs on ${count(view.peers_on_other_protocols)}` : "";
   const following = view.followers ? `, of which ${count(view.followers)} follow` : "";
-  say("job", `${named}${bytes(job.bytes)} to ${count(view.size)} peers${following} · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}${mixed}`);
+  say("job", `${bytes(job.bytes)} to ${count(view.size)} peers${following} · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}${mixed}`);
   say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);
@@ -144,7 +165,7 @@ function drawPeers() {
   const filtered = search || chosenState;
   const wanted = (peer) => filtered
     ? (!chosenState || peer.state === chosenState) && `${peer.name} ${zoneOf(peer)} ${peer.address ?? ""}`.toLowerCase().includes(search)
-    : peer.accused_by || !untroubled.includes(peer.state);
+    : peer.accused_by || peer.behind || !untroubled.includes(peer.state);
 
   // The states take turns, worst first, so that 300 silent peers don't bury a slow one.
   const turns = {};
@@ -206,6 +227,7 @@ async function refresh() {
   const sameRoster = roster(view) === roster(next);
   view = next;
   if (!sameRoster) layOutRegions();
+  drawAnswer();
   drawFigures();
   drawRegions();
   drawPeers();

@@ -1,0 +1,249 @@
+package lend
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/dataset"
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/mesh"
+)
+
+const (
+	// mostLoans is how many lenders a node uses at once.
+	mostLoans = 4
+	// The gap between calls doubles from the first to the longest, and starts again whenever a loan has brought pieces and ended.
+	firstGap, longestGap = 10 * time.Millisecond, time.Second
+	// firstRound is how long loans are left alone before they are compared. It doubles whenever a round brings no piece, so the slowest link gets one through.
+	firstRound = 5 * time.Second
+	// farEvery is how often a node that has a lender tries one in another region, in case all those near it are slow on purpose.
+	farEvery = time.Minute
+	// rest is how often a node that has nothing to borrow checks again.
+	rest = 100 * time.Millisecond
+)
+
+// A Node is the job that a Borrower works for. Its methods may be called concurrently.
+type Node interface {
+	// NeedsLoan reports whether the job lacks pieces that its own fleet is not bringing.
+	NeedsLoan() bool
+	// Lenders returns whom to call, in its own region and elsewhere.
+	Lenders(ctx context.Context) (near, far []mesh.Target)
+	// NextWanted returns the first piece from this one on that the job lacks and has the seal's root of, if there is any.
+	NextWanted(from int) (piece int, ok bool)
+	// Prefill puts in buf the files of a pack that this machine has already, and reports which they are. It returns nil for none.
+	Prefill(piece int, buf []byte) (have []bool)
+	// Take offers the job a piece. It reports false if the piece does not match the seal.
+	Take(piece int, data []byte) bool
+}
+
+// A Borrower gets the pieces of one sealed job from the nodes of other jobs.
+type Borrower struct {
+	Job      *job.Job
+	Node     Node
+	Host     *mesh.Host
+	Identity *fleet.Identity
+	Address  string // at which others can call this node, as in mesh.StatedAddress; it may be empty
+
+	pieces, bytes atomic.Int64 // that loans have brought
+	refused       atomic.Bool  // some node has said that it lacks the seal's files
+
+	mu       sync.Mutex
+	calls    map[mesh.Target]*loan // nil until the lender has granted it
+	asked    map[int]int           // by piece, how many loans wait for it
+	referred []mesh.Target         // that have yet to be called, newest last
+	gap      time.Duration
+	granted  bool // some loan has been
+}
+
+// Bytes is how many the loans have brought.
+func (b *Borrower) Bytes() int64 { return b.bytes.Load() }
+
+// Granted reports whether any node has agreed to lend.
+func (b *Borrower) Granted() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.granted
+}
+
+// FoundNobody reports whether the node has no lender now, and some node has said that it has nothing to lend.
+func (b *Borrower) FoundNobody() bool { return b.refused.Load() && len(b.loans()) == 0 }
+
+func (b *Borrower) loans() (loans []*loan) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, l := range b.calls {
+		if l != nil {
+			loans = append(loans, l)
+		}
+	}
+	return loans
+}
+
+// Run borrows whenever the job needs that, until ctx ends. It returns once the Node has had its last call.
+func (b *Borrower) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	table, turns := TableOf(b.Job), rota{}
+	b.mu.Lock()
+	b.calls, b.asked, b.gap = map[mesh.Target]*loan{}, map[int]int{}, firstGap
+	b.mu.Unlock()
+	judged, due := round{length: firstRound}, time.Now()
+	for backoff.Sleep(ctx, min(max(time.Until(due), firstGap), rest)) == nil {
+		loans := b.loans()
+		if judged.judge(loans, b.pieces.Load()); time.Now().Before(due) {
+			continue
+		}
+		due = time.Now().Add(rest)
+		if len(loans) >= mostLoans || !b.Node.NeedsLoan() {
+			continue
+		}
+		to, found := b.choose(ctx, &turns, len(loans) > 0)
+		b.mu.Lock()
+		if _, calling := b.calls[to]; found && !calling {
+			b.calls[to] = nil
+			workers.Go(func() { b.borrow(ctx, table, to) })
+		}
+		due, b.gap = time.Now().Add(b.gap), min(2*b.gap, longestGap)
+		b.mu.Unlock()
+	}
+}
+
+// A rota has the nodes that are still to be called before any is called again.
+type rota struct {
+	near, far []mesh.Target
+	calledFar time.Time
+	referral  bool // the last call was to a node that a lender had named
+}
+
+// choose returns whom to call next. Lenders may lie about other borrowers, so at most every other call goes to one of those.
+func (b *Borrower) choose(ctx context.Context, r *rota, hasLender bool) (to mesh.Target, found bool) {
+	pop := func(list *[]mesh.Target) (mesh.Target, bool) {
+		last := len(*list) - 1
+		to := (*list)[last]
+		*list = (*list)[:last]
+		return to, true
+	}
+	b.mu.Lock()
+	if r.referral = !r.referral && len(b.referred) > 0; r.referral {
+		defer b.mu.Unlock()
+		return pop(&b.referred)
+	}
+	b.mu.Unlock()
+	if r.calledFar.IsZero() {
+		r.calledFar = time.Now()
+	}
+	// Bytes from another region cost money, so a node that has a lender seldom calls there.
+	mayGoFar := !hasLender || time.Since(r.calledFar) > farEvery
+	if len(r.near) == 0 && (len(r.far) == 0 || !mayGoFar) {
+		var far []mesh.Target
+		if r.near, far = b.Node.Lenders(ctx); len(r.far) == 0 {
+			r.far = shuffled(far)
+		}
+		r.near = shuffled(r.near)
+	}
+	if len(r.near) > 0 {
+		return pop(&r.near)
+	} else if len(r.far) > 0 && mayGoFar {
+		r.calledFar = time.Now()
+		return pop(&r.far)
+	}
+	return to, false
+}
+
+func shuffled(list []mesh.Target) []mesh.Target {
+	rand.Shuffle(len(list), func(a, b int) { list[a], list[b] = list[b], list[a] })
+	return list
+}
+
+// refer notes the other borrowers that a lender has named.
+func (b *Borrower) refer(addresses []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, address := range addresses[:min(len(addresses), referrals)] {
+		if to := mesh.At(address); fleet.CheckAddress(address) == nil && !slices.Contains(b.referred, to) {
+			b.referred = append(b.referred[max(len(b.referred)+1-remembered, 0):], to)
+		}
+	}
+}
+
+// A round is the time over which loans are compared. A lender can be silent or slow for ever, so no loan keeps its place without earning it.
+type round struct {
+	length time.Duration
+	began  time.Time
+	before map[*loan]int64 // the bytes that each had brought when the round began
+	pieces int64           // and the pieces that all had
+}
+
+// judge ends the round if it is over. It drops each loan that has brought nothing, or else the slowest, if there is no room for another.
+func (r *round) judge(loans []*loan, pieces int64) {
+	if len(r.before) > 0 && time.Since(r.began) < r.length {
+		return
+	}
+	gain := func(l *loan) int64 { return l.brought.Load() - r.before[l] }
+	old := slices.DeleteFunc(slices.Clone(loans), func(l *loan) bool { _, known := r.before[l]; return !known })
+	slices.SortFunc(old, func(a, b *loan) int { return int(gain(a) - gain(b)) })
+	for n, l := range old {
+		if gain(l) == 0 || n == 0 && len(loans) >= mostLoans {
+			l.end()
+		}
+	}
+	if len(old) > 0 && pieces == r.pieces {
+		r.length *= 2
+	} else if pieces-r.pieces > 8*mostLoans {
+		r.length = max(r.length/2, firstRound)
+	}
+	r.began, r.pieces, r.before = time.Now(), pieces, map[*loan]int64{}
+	for _, l := range loans {
+		r.before[l] = l.brought.Load()
+	}
+}
+
+// borrow makes one call, and returns when it has ended.
+func (b *Borrower) borrow(ctx context.Context, table dataset.Hash, to mesh.Target) {
+	l := &loan{Borrower: b, lender: to}
+	ctx, l.end = context.WithCancel(ctx)
+	defer l.end()
+	_ = b.Host.CallStream(ctx, b.Identity, to, Protocol, table, func(conn mesh.Stream) error { return l.run(ctx, table, conn) }) // the next call goes to another node
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if delete(b.calls, to); l.brought.Load() > 0 {
+		b.gap = firstGap
+	}
+}
+
+// begin gives a granted loan its place, if there is one left.
+func (b *Borrower) begin(l *loan) bool {
+	full := len(b.loans()) >= mostLoans
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.granted = true; !full {
+		b.calls[l.lender] = l
+	}
+	return !full
+}
+
+// reserve reports whether a loan should ask for a piece, and if so counts it as asked for.
+// A piece is asked of several lenders only at the end, so that a slow one holds nothing up.
+func (b *Borrower) reserve(piece int, again bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.asked[piece] > 0 && !again {
+		return false
+	}
+	b.asked[piece]++
+	return true
+}
+
+func (b *Borrower) unreserve(piece int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.asked[piece]--; b.asked[piece] == 0 {
+		delete(b.asked, piece)
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+// This file connects a sealed job to package lend: the job lends what it has, and borrows what its own fleet does not bring.
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/lend"
+	"mete/internal/mesh"
+	"mete/internal/protocol/step"
+)
+
+const (
+	// borrowAfter is how long a node that has met another job lets its own fleet bring nothing, before it looks for lenders.
+	borrowAfter = time.Second
+	// longestLending is how long borrowers can keep a node that would otherwise exit.
+	longestLending = time.Hour
+	// knownLenders is how many of the followers that a node has met it calls in each round of the members.
+	knownLenders = 8
+)
+
+// loans is a node as a lend.Copy and a lend.Node.
+type loans struct {
+	*Node
+	lender   *lend.Lender
+	borrower lend.Borrower
+
+	metOther atomic.Bool  // some node works on another job
+	apart    atomic.Bool  // this one is a follower that has chosen a release or a part, and has met a node that chose otherwise
+	taken    atomic.Int64 // bytes of the pieces that loans have brought
+
+	// These are for NeedsLoan alone.
+	own   int64     // the bytes held that were not borrowed
+	ownAt time.Time // when those last grew
+}
+
+func (n *Node) openLoans(id *fleet.Identity) {
+	l := &n.loans
+	if l.Node, l.lender = n, n.cfg.Lender; l.lender == nil {
+		l.lender = new(lend.Lender)
+		l.lender.AnswerAt(n.mesh.Host())
+	}
+	l.borrower = lend.Borrower{Job: n.job, Node: l, Host: n.mesh.Host(), Identity: id}
+	if n.cfg.Follows() {
+		l.borrower.Address = n.ownAddress()
+	}
+}
+
+// run lends and borrows until the node stops.
+func (l *loans) run() {
+	if l.job.Rule == job.Seal {
+		defer l.lender.Run(l, func() bool { return l.taken.Load() > 0 })()
+		l.borrower.Run(l.ctx)
+	}
+}
+
+// active reports whether this node has lent or borrowed.
+func (l *loans) active() bool { return l.lender.HasLent() || l.borrower.Granted() }
+
+func (l *loans) Job() *job.Job { return l.job }
+
+func (l *loans) Whole() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.HeldBytes() == l.job.Layout.Bytes() && len(l.job.TableGaps) == 0
+}
+
+func (l *loans) ReadExtent(piece int, e dataset.Extent, buf []byte) error {
+	l.mu.Lock()
+	held := l.core.Lends(piece)
+	l.mu.Unlock()
+	if !held {
+		return lend.ErrLater
+	}
+	return l.pieces.ReadAt(piece, e.At, buf)
+}
+
+func (l *loans) NeedsLoan() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if own := l.core.HeldBytes() - l.taken.Load(); own > l.own || l.ownAt.IsZero() {
+		l.own, l.ownAt = own, time.Now()
+	}
+	if _, wants := l.core.NextToBorrow(0); !wants {
+		return false
+	} else if l.apart.Load() || l.taken.Load() > l.own {
+		return true
+	}
+	return time.Since(l.ownAt) > borrowAfter && (l.metOther.Load() || l.core.Status().Waiting != "")
+}
+
+func (l *loans) Lenders(ctx context.Context) (near, far []mesh.Target) {
+	self, region := l.borrower.Identity.Self, l.cfg.Place.Region
+	if self != fleet.NoMember {
+		region = l.cfg.Roster.Peers[self].Region
+	}
+	for n, p := range l.cfg.Roster.Peers {
+		if n != self && p.Region == region {
+			near = append(near, mesh.Member(n))
+		} else if n != self {
+			far = append(far, mesh.Member(n))
+		}
+	}
+	if near == nil {
+		near, far = far, nil
+	}
+	addresses, _ := l.cfg.Network.JoinAddresses(ctx) // lookUpJoin reports a name that has none
+	if l.cfg.Follows() {                             // a member calls no address that is only a follower's word
+		addresses = slices.Concat(addresses, l.mesh.Host().Known(knownLenders))
+	}
+	for _, address := range addresses {
+		near = append(near, mesh.At(address))
+	}
+	return near, far
+}
+
+func (l *loans) NextWanted(from int) (int, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.NextToBorrow(from)
+}
+
+func (l *loans) Prefill(piece int, buf []byte) (have []bool) {
+	l.mu.Lock()
+	roots, staged := l.core.SealedRoots(piece), l.fetched.kept[piece] > 0
+	l.mu.Unlock()
+	var earlier []dataset.Extent
+	if l.cfg.Earlier != nil && roots != nil {
+		earlier, _ = l.cfg.Earlier.Read(piece, buf) // what cannot be read is borrowed
+	}
+	if roots == nil || !staged && earlier == nil {
+		return nil
+	}
+	for e := range l.job.Layout.Extents(piece) {
+		here := slices.Contains(earlier, e) || staged && l.depot.ReadSlice(piece, e.At, e.Of(buf)) == nil
+		have = append(have, here && l.job.ExtentRoot(e, e.Of(buf)) == roots[len(have)])
+	}
+	return have
+}
+
+func (l *loans) Take(piece int, data []byte) bool {
+	e := step.Borrow(l.job, piece, data)
+	l.mu.Lock()
+	sound := l.core.Sealed(piece, e.Copy.Root())
+	if next, wanted := l.core.NextToBorrow(piece); sound && wanted && next == piece {
+		l.taken.Add(int64(len(data)))
+	}
+	l.mu.Unlock()
+	l.step(e)
+	return sound
+}
+
+// stayForBorrowers returns once nobody borrows from this node, or it has stayed for long enough.
+func (l *loans) stayForBorrowers() {
+	for began := time.Now(); l.lender.Busy() && time.Since(began) < longestLending; {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-time.After(step.TickEvery):
+		}
+	}
+}
