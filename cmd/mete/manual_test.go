@@ -49,6 +49,23 @@ func TestTheGuidesGetWorksAsWritten(t *testing.T) {
 	r.on("alpha", r.step("kill '%mete vault'"), "wait")
 }
 
+func TestTheGuidesNightlySyncWorksAsWritten(t *testing.T) {
+	addresses := []string{freeAddress(), freeAddress(), freeAddress(), freeAddress(), freeAddress(), freeAddress()}
+	r := newReader(t, "s3://archive", "$HOMES/archive", "n1:7946", addresses[0], "n2:7946", addresses[1])
+	step := func(words string) string { return r.quote("guide.md", words) }
+	r.on("head", publishes("ref", 1), step("--peers 6"), step("mete fleet secret"))
+	for n, address := range addresses {
+		r.on(fmt.Sprint("n", n+1), "cp -p ../head/secret .", "export METE_LISTEN="+address, step("mete agent"))
+	}
+	for n := range addresses { // status cannot wait for a node that has yet to join
+		r.on(fmt.Sprint("n", n+1), "until test -e data/current; do kill -0 $!; sleep 0.1; done")
+	}
+	const allHave = `for n in {1..6}; do test "$(tail -n 1 ../n$n/data/current/fasta/human/notes)" = %d; done`
+	for n, change := range []string{":", publishes("ref", 2) + "\n" + step("--as 2027-01-09"), step("ref/ 2027-01-08")} {
+		r.on("head", change, step("mete status"), fmt.Sprintf(allHave, 1+n%2))
+	}
+}
+
 // publishes returns a script that makes a release in a folder. Only notes differs between releases.
 func publishes(folder string, release int) string {
 	return fmt.Sprintf(`(mkdir -p %[1]s/{fasta/human,gtf}; cd %[1]s; rm -f SHA256SUMS; test -e gtf/genes.gz || echo genes | gzip >gtf/genes.gz
