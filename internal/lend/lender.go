@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mete/internal/buffers"
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/mesh"
@@ -245,7 +246,7 @@ func (l *Lender) release(o *offer, t *turn) {
 type reply struct {
 	verdict verdict
 	size    int
-	data    *[]byte
+	data    []byte
 	ready   chan struct{}
 }
 
@@ -272,7 +273,7 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 		<-r.ready
 		out.WriteByte(byte(r.verdict)) // the writer keeps its first error
 		if r.verdict == granted {
-			for slice := range slices.Chunk((*r.data)[:r.size], writeSize) {
+			for slice := range slices.Chunk(r.data, writeSize) {
 				if _, err := out.Write(slice); err == nil {
 					l.lastSent.Store(new(time.Now()))
 					idle.Reset(idleLimit)
@@ -283,7 +284,7 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 		} else if r.verdict == later {
 			idle.Reset(idleLimit)
 		}
-		putBuffer(r.data)
+		buffers.Put(r.data)
 		if room.Release(int64(r.size)); len(replies) == 0 && out.Flush() != nil {
 			t.end()
 		}
@@ -298,8 +299,8 @@ func (r *reply) read(c Copy, piece int, e dataset.Extent) {
 	if e.Size == 0 {
 		return
 	}
-	r.data = getBuffer(e.Size)
-	if err := c.ReadExtent(piece, e, (*r.data)[:e.Size]); err == nil {
+	r.data = buffers.Get(e.Size)
+	if err := c.ReadExtent(piece, e, r.data); err == nil {
 		r.verdict = granted
 	} else if errors.Is(err, ErrLater) {
 		r.verdict = later

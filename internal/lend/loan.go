@@ -14,6 +14,7 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/bitset"
+	"mete/internal/buffers"
 	"mete/internal/dataset"
 	"mete/internal/mesh"
 )
@@ -59,9 +60,9 @@ type loan struct {
 // An order is a piece that has been asked for.
 type order struct {
 	piece int
-	have  []bool  // by extent, or nil
-	data  *[]byte // nil until the answer comes, unless it has some extents
-	bytes int     // that are asked for
+	have  []bool // by extent, or nil
+	data  []byte // nil until the answer comes, unless it has some extents
+	bytes int    // that are asked for
 }
 
 func (o *order) wants(nth int) bool { return o.have == nil || !o.have[nth] }
@@ -99,7 +100,7 @@ func (l *loan) run(ctx context.Context, table dataset.Hash, conn mesh.Stream) er
 		}
 		taking.Go(func() error {
 			defer l.finish(o, v)
-			if !l.Node.Take(o.piece, (*o.data)[:l.Job.Layout.Piece(o.piece).Size]) {
+			if !l.Node.Take(o.piece, o.data) {
 				l.end()
 				return errFalse
 			}
@@ -210,9 +211,9 @@ func (l *loan) pick(from int, again bool) *order {
 func (l *loan) order(piece int) *order {
 	o, at := &order{piece: piece}, l.Job.Layout.Piece(piece)
 	if at.Pack {
-		o.data = getBuffer(at.Size)
-		if o.have = l.Node.Prefill(piece, (*o.data)[:at.Size]); o.have == nil {
-			putBuffer(o.data)
+		o.data = buffers.Get(at.Size)
+		if o.have = l.Node.Prefill(piece, o.data); o.have == nil {
+			buffers.Put(o.data)
 			o.data = nil
 		}
 	}
@@ -235,7 +236,7 @@ func (l *loan) order(piece int) *order {
 // receive reads the replies for a piece, and returns granted only if all of them are.
 func (l *loan) receive(in *bufio.Reader, o *order) (whole verdict, err error) {
 	if o.data == nil {
-		o.data = getBuffer(l.Job.Layout.Piece(o.piece).Size)
+		o.data = buffers.Get(l.Job.Layout.Piece(o.piece).Size)
 	}
 	nth := -1
 	for e := range l.Job.Layout.Extents(o.piece) {
@@ -244,7 +245,7 @@ func (l *loan) receive(in *bufio.Reader, o *order) (whole verdict, err error) {
 		}
 		v, err := in.ReadByte()
 		if err == nil && verdict(v) == granted {
-			_, err = io.ReadFull(in, e.Of(*o.data))
+			_, err = io.ReadFull(in, e.Of(o.data))
 		} else if whole != lacking && verdict(v) == later {
 			whole = later
 		} else {
@@ -275,7 +276,7 @@ func (l *loan) heard(o *order, v verdict) {
 
 // finish follows the job's verdict on a piece, or the lender's refusal of it.
 func (l *loan) finish(o *order, v verdict) {
-	putBuffer(o.data)
+	buffers.Put(o.data)
 	l.unreserve(o.piece)
 	l.own.Lock()
 	defer l.own.Unlock()

@@ -55,12 +55,10 @@ func azureCondition(version string) *blob.AccessConditions {
 
 func (s azureStore) Create(ctx context.Context, key string, size int64, body io.Reader) error {
 	partSize, atOnce := parts(size)
-	if size <= partSize {
-		data, err := readPart(body, size)
-		if err != nil {
-			return err
-		}
-		return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
+	if size <= largestWhole {
+		return sendWhole(body, size, func(data []byte) error {
+			return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
+		})
 	}
 	_, err := s.blob(key).UploadStream(ctx, body, &blockblob.UploadStreamOptions{BlockSize: partSize, Concurrency: atOnce,
 		TransactionalValidation: blob.TransferValidationTypeComputeCRC64(), AccessConditions: azureCondition(""),

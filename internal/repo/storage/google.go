@@ -109,17 +109,15 @@ const mostSources = 32
 
 // Create uploads a large object's parts as temporary objects, and has the store join them. Google has no other way to take parts in parallel.
 func (s googleStore) Create(ctx context.Context, key string, size int64, body io.Reader) error {
-	partSize, atOnce := parts(size)
-	if size <= partSize {
-		data, err := readPart(body, size)
-		if err != nil {
-			return err
-		}
-		return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
+	_, atOnce := parts(size)
+	if size <= largestWhole {
+		return sendWhole(body, size, func(data []byte) error {
+			return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
+		})
 	}
 	u := googleUpload{googleStore: s, key: key, id: rand.Text(), atOnce: atOnce}
 	defer u.deleteTemps(ctx)
-	sources, err := u.sendParts(ctx, body, size, partSize)
+	sources, err := u.sendParts(ctx, body, size)
 	for err == nil && len(sources) > mostSources {
 		sources, err = u.joinGroups(ctx, sources)
 	}
@@ -151,41 +149,35 @@ type googleUpload struct {
 	crc     uint32 // of the parts so far
 }
 
-// writeTemp starts to write a new temporary object, and returns its key. It repeats the request, so that one failure does not cost all the parts.
-func (u *googleUpload) writeTemp(ctx context.Context, writes *errgroup.Group, write func(key string) error) string {
+// newTemp names a new temporary object, and returns the function that writes it. That repeats the request, so that one failure does not cost all the parts.
+func (u *googleUpload) newTemp(ctx context.Context, write func(key string) error) func() error {
 	key := tempKey(u.key, fmt.Sprint(u.id, "-", len(u.temps)))
 	u.temps = append(u.temps, key)
-	writes.Go(func() error {
+	return func() error {
 		_, err := backend.Insist(ctx, func() (any, error) { return nil, write(key) })
 		if err = classify("writing "+key, err); !errors.Is(err, ErrCondition) { // or else an answer was lost
 			return err
 		}
 		return nil
-	})
-	return key
+	}
 }
 
-func (u *googleUpload) sendParts(ctx context.Context, body io.Reader, size, partSize int64) (keys []string, err error) {
-	writes, working := errgroup.WithContext(ctx)
-	writes.SetLimit(u.atOnce)
-	for left := size; left > 0 && working.Err() == nil; left -= partSize {
-		part, err := readPart(body, min(left, partSize))
-		if err != nil {
-			return nil, cmp.Or(err, writes.Wait())
-		}
+func (u *googleUpload) sendParts(ctx context.Context, body io.Reader, size int64) (keys []string, err error) {
+	err = sendParts(ctx, body, size, func(ctx context.Context, part []byte) func() error {
 		u.crc = crc32.Update(u.crc, castagnoli, part)
-		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.put(working, key, "", part, objectType, objectCaching) }))
-	}
-	return keys, cmp.Or(writes.Wait(), ctx.Err())
+		return u.newTemp(ctx, func(key string) error { return u.put(ctx, key, "", part, objectType, objectCaching) })
+	})
+	return slices.Clone(u.temps), err
 }
 
 func (u *googleUpload) joinGroups(ctx context.Context, sources []string) (keys []string, err error) {
 	writes, working := errgroup.WithContext(ctx)
 	writes.SetLimit(u.atOnce)
+	before := len(u.temps)
 	for group := range slices.Chunk(sources, mostSources) {
-		keys = append(keys, u.writeTemp(working, writes, func(key string) error { return u.join(working, key, nil, group) }))
+		writes.Go(u.newTemp(working, func(key string) error { return u.join(working, key, nil, group) }))
 	}
-	return keys, writes.Wait()
+	return slices.Clone(u.temps[before:]), writes.Wait()
 }
 
 // deleteTemps leaves whatever it cannot delete to the next command.

@@ -141,10 +141,3 @@ func (get getter) Read(ctx context.Context, key string) ([]byte, string, error) 
 	}
 	return data, version, nil
 }
-
-// readPart returns the next n bytes of a body.
-func readPart(body io.Reader, n int64) ([]byte, error) {
-	part := make([]byte, n)
-	_, err := io.ReadFull(body, part)
-	return part, err
-}

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mete/internal/source/backend"
 	s3source "mete/internal/source/s3"
@@ -37,46 +38,72 @@ func (s s3Store) get(ctx context.Context, key string) (io.ReadCloser, string, er
 const abortPatience = 3 * time.Second
 
 func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Reader) error {
-	partSize, atOnce := parts(size)
-	if size <= partSize {
-		data, err := readPart(body, size)
-		if err != nil {
-			return err
-		}
-		return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
+	if size <= largestWhole {
+		return sendWhole(body, size, func(data []byte) error {
+			return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching, s.hashOnce))
+		})
 	}
-	uploader := transfermanager.New(discreetClient{s.Client, s.Explain}, func(o *transfermanager.Options) {
-		o.PartSizeBytes, o.MultipartUploadThreshold, o.Concurrency, o.FailTimeout = partSize, partSize, atOnce, abortPatience
-		o.RequestChecksumCalculation = s.Client.Options().RequestChecksumCalculation
+	explained := func(err error) error { return classify("writing "+key, s.Explain(err)) }
+	var algorithm types.ChecksumAlgorithm
+	if s.checksums() {
+		algorithm = types.ChecksumAlgorithmCrc32
+	}
+	upload, err := s.Client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key),
+		ChecksumAlgorithm: algorithm, ContentType: new(objectType), CacheControl: new(objectCaching)})
+	if err != nil {
+		return explained(err)
+	}
+	partSize, _ := parts(size)
+	sent := make([]types.CompletedPart, 0, (size+partSize-1)/partSize) // so it never moves
+	err = sendParts(ctx, body, size, func(ctx context.Context, data []byte) func() error {
+		sent = append(sent, types.CompletedPart{PartNumber: new(int32(len(sent) + 1))})
+		part := &sent[len(sent)-1]
+		return func() error {
+			out, err := s.Client.UploadPart(ctx, &s3.UploadPartInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
+				PartNumber: part.PartNumber, ChecksumAlgorithm: algorithm, Body: bytes.NewReader(data)}, s.hashOnce)
+			if err == nil {
+				part.ETag, part.ChecksumCRC32 = out.ETag, out.ChecksumCRC32
+			}
+			return explained(err)
+		}
 	})
-	_, err := uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key), Body: body, ContentLength: &size,
-		IfNoneMatch: new("*"), ContentType: new(objectType), CacheControl: new(objectCaching)})
-	return classify("writing "+key, s.Explain(err))
+	if err == nil {
+		_, err = s.Client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: sent}, IfNoneMatch: new("*")})
+		err = explained(err)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortPatience)
+		defer cancel()
+		_, _ = s.Client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId}) // or else a lifecycle rule does
+	}
+	return err
 }
 
-// A discreetClient explains the one error that the uploader writes to the log by itself, since a store's own words may quote the signed request.
-type discreetClient struct {
-	*s3.Client
-	explain func(error) error
+// checksums reports whether the client sends a CRC with each write, as it does unless the operator has turned that off for a store that lacks them.
+func (s s3Store) checksums() bool {
+	return s.Client.Options().RequestChecksumCalculation != aws.RequestChecksumCalculationWhenRequired
 }
 
-func (c discreetClient) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMultipartUploadInput, o ...func(*s3.Options)) (*s3.CompleteMultipartUploadOutput, error) {
-	out, err := c.Client.CompleteMultipartUpload(ctx, in, o...)
-	return out, c.explain(err)
+// hashOnce spares both ends a SHA-256 of a new object's bytes, which the client would add over plain HTTP. The CRC finds accidents, and the pointer, which is signed, leads to the hash of every byte.
+func (s s3Store) hashOnce(o *s3.Options) {
+	if s.checksums() {
+		o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+	}
 }
 
 func (s s3Store) Swap(ctx context.Context, key, version string, data []byte) error {
 	return swapError(key, version, s.put(ctx, key, version, data, swappedType, swappedCaching))
 }
 
-func (s s3Store) put(ctx context.Context, key, version string, data []byte, contentType, caching string) error {
+func (s s3Store) put(ctx context.Context, key, version string, data []byte, contentType, caching string, options ...func(*s3.Options)) error {
 	in := &s3.PutObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key), Body: bytes.NewReader(data), ContentType: &contentType, CacheControl: &caching}
 	if version == "" {
 		in.IfNoneMatch = new("*")
 	} else {
 		in.IfMatch = &version
 	}
-	_, err := s.Client.PutObject(ctx, in)
+	_, err := s.Client.PutObject(ctx, in, options...)
 	return s.Explain(err)
 }
 

@@ -44,23 +44,3 @@ var (
 	// ErrTransient marks an error after which the same call may succeed.
 	ErrTransient = errors.New("the store failed, but may recover")
 )
-
-const (
-	leastPart = 8 << 20
-	// mostParts is below the limit of S3, which has the lowest.
-	mostParts = 9_000
-	// partsMemory bounds the parts of one object that are in flight, unless two alone are larger.
-	partsMemory = 64 << 20
-)
-
-// parts returns the size of the parts in which an object is uploaded, and how many are sent at once.
-func parts(size int64) (partSize int64, atOnce int) {
-	partSize = max(leastPart, (size/mostParts>>20+1)<<20)
-	return partSize, int(max(partsMemory/partSize, 2))
-}
-
-// MemoryFor returns about how many bytes a Create of an object of this size keeps in memory.
-func MemoryFor(size int64) int64 {
-	partSize, atOnce := parts(size)
-	return min(size, partSize*int64(atOnce+2))
-}
