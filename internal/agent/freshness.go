@@ -75,6 +75,8 @@ func (a *agent) behind() string {
 	switch f := &a.freshness; {
 	case f.answered.Load() < f.asked.Load():
 		return "it is checking the vault for a new version"
+	case f.settling.Load() && a.Turn.Waits():
+		return "it has a new version to fetch, which waits for other datasets (priority)"
 	case f.settling.Load():
 		return "it has seen a change in the vault, and is waiting for that to settle (--settle)"
 	case f.unswitched.Load() != nil:

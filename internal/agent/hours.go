@@ -80,11 +80,16 @@ func (h *Hours) next(t time.Time) time.Time {
 // Agents do not start in the same instant, and those that came before the close may be too few to finish.
 const lateJoining = 10 * time.Minute
 
+// hasData reports whether the data of an observation is on the disk already, in whole or in part.
+func (a *agent) hasData(s *observation) bool {
+	return s.sameVault(a.syncing) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files)
+}
+
 // awaitHours puts off new data until the hours open, unless the operator has ordered a sync, and says so.
 // Data that is on the disk, in whole or in part, is served or resumed at any hour.
 func (a *agent) awaitHours(ctx context.Context, s *observation) error {
 	now := time.Now()
-	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files) {
+	if a.ordered || a.Hours.open(now) || a.hasData(s) {
 		return nil
 	}
 	if a.Hours.next(now.Add(-lateJoining)).Before(now) && a.fleetIsSyncing(ctx, s, now.Add(4*askTimeout)) {

@@ -9,7 +9,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
-	"mete/internal/nudge"
 	"mete/internal/source"
 )
 
@@ -18,6 +17,8 @@ import (
 func (a *agent) step(ctx context.Context) error {
 	wasIdle := a.seen != nil && a.seen.same(a.syncing)
 	a.beginLook()
+	defer a.Turn.Look()()
+	a.queued.version = nil
 	s, err := a.observe(ctx)
 	if err != nil {
 		if a.roster != nil { // otherwise the operator's files failed to load, which says nothing of the vault
@@ -45,7 +46,7 @@ func (a *agent) step(ctx context.Context) error {
 	a.seen = s.withoutFiles()
 	if s.same(a.syncing) {
 		a.Log.Info("listed the vault; nothing has changed")
-		a.syncing.marker, a.unsettled = s.marker, 0
+		a.syncing.marker, a.unsettled, a.queued = s.marker, 0, queued{}
 		a.syncing.sealFile.Store(new(s.listing.SealFile))
 		if a.urged {
 			poke(a.again)
@@ -73,8 +74,7 @@ func (a *agent) step(ctx context.Context) error {
 		a.lookAt(s.since.Add(source.CacheLife))
 		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.terms.Marker, source.CacheLife)
 	case again && time.Since(s.since) >= a.Settle, a.isWhole(s), a.fleetIsSyncing(ctx, s, s.since.Add(a.Settle)):
-		a.tell(ctx, nudge.Started)
-		a.begin(ctx, s)
+		a.beginInTurn(ctx, s)
 		a.unsettled = 0
 		return nil
 	case again:

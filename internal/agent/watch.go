@@ -119,6 +119,9 @@ func (a *agent) rest(ctx context.Context) {
 		case <-a.notifier.orders:
 			a.urged = true
 			a.obey()
+		case <-a.Turn.Granted():
+			a.beginNow(ctx, a.queued.version)
+			a.freshness.settling.Store(false)
 		case <-vouched:
 			a.lookBy(time.Now())
 		case <-a.freshness.wanted:
@@ -235,6 +238,7 @@ func (a *agent) heed(ctx context.Context, h hint) {
 	if time.Now().Before(a.distrust[h.from]) {
 		return
 	}
+	a.heedStart(h)
 	idle, ordered := a.due.IsZero(), h.flags&nudge.Ordered != 0 && !a.terms.Declaration.Byzantine
 	if idle && ordered && h.page == nudge.None && h.from != "" && !a.follows.Load() { // its followers may be waiting for their hours
 		a.notifier.order(ctx, false, a.notifier.followers())

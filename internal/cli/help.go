@@ -21,7 +21,7 @@ var commonFlags = map[string]string{
 var flagGroups = []struct{ title, flags string }{
 	{"The copy", "out reuse force allow-empty delete-foreign rehash scrub"},
 	{"Versions", "keep prepare hook local hard-links"},
-	{"Watching the vault", "every settle seal-wait hours"},
+	{"Watching the vault", "every settle seal-wait hours priority"},
 	{"Hosts", "hosts launcher port"},
 	{"The forecast", "peers followers size regions zones link vault-rate vault-region price request-price list-price region-price zone-price tariff"},
 	{"The fleet", "fleet key join secret cert members dataset region"},
