@@ -162,3 +162,35 @@ func TestMistakesInDatasetsAreRefusedBeforeAnyBegins(t *testing.T) {
 		}
 	})
 }
+
+func TestADatasetOfAHigherPriorityComesFirst(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		tables := map[string]string{"a": "", "b": "", "c": "priority = 1"}
+		for name := range tables {
+			f.Vault.Put(name+"/file", Chunks(8000, name))
+		}
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if r.Header.Get("Range") != "" {
+				time.Sleep(100 * time.Millisecond)
+			}
+			vault.ServeHTTP(w, r)
+		})
+		startDatasets(f.Peers[0], tables)
+		startDatasets(f.Peers[1], tables)
+		for name := range tables {
+			awaitDataset(f.Peers, name)
+		}
+		for _, p := range f.Peers {
+			var order string
+			for _, e := range p.Events(event.Start) {
+				order += e.Dataset
+			}
+			if order[0] != 'c' {
+				t.Errorf("%s began in the order %s", p.Name, order)
+			}
+		}
+		if bill := f.Vault.TakeBill(); bill.Total > 3*8000*21/20 {
+			f.Errorf("the two did not share the reads: %v", bill.ByReader)
+		}
+	})
+}

@@ -234,5 +234,5 @@ func (q *Queue) hasRoom(p *Place, now time.Time) bool {
 			backlog, moving = backlog+r.left, moving+1
 		}
 	}
-	return backlog < allowed || moving < stalled && q.rate < q.peak/2
+	return backlog < allowed || moving < stalled && q.rate <= q.peak/2
 }

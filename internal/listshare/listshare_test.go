@@ -1,0 +1,285 @@
+package listshare
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/dataset"
+	"mete/internal/faketime"
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/mesh/memnet"
+	"mete/internal/source"
+	"mete/internal/source/backend"
+	"mete/internal/state"
+)
+
+// A view is the tree as one node sees it. It has a folder for each file, and takes a second to list.
+type view struct {
+	backend.Backend
+	scope    string
+	files    atomic.Pointer[[]dataset.File]
+	unsteady atomic.Bool
+	listed   atomic.Int64 // times, to the end
+}
+
+func treeOf(versions ...string) *[]dataset.File {
+	files := make([]dataset.File, 3*smallTree)
+	for n := range files {
+		files[n] = dataset.File{Name: fmt.Sprintf("%02d/f", n), Size: 1, Version: "0", ModTime: int64(n)}
+		if n < len(versions) {
+			files[n].Version = versions[n]
+		}
+	}
+	return &files
+}
+
+func (v *view) Traits() backend.Traits     { return backend.Traits{Tree: true, Sharer: v} }
+func (v *view) Scope() string              { return v.scope }
+func (v *view) Adopt(backend.Listing) bool { return true }
+
+// Its pages show no difference, so that no sample by chance hides what a test is about.
+func (v *view) Peek(context.Context, backend.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }
+
+func (v *view) Stat(_ context.Context, f dataset.File, _ backend.StatOptions) (dataset.File, error) {
+	found, _ := dataset.Find(*v.files.Load(), f.Name)
+	return found, nil
+}
+
+func (v *view) Open(_ context.Context, f dataset.File, _, _ int64) (*backend.Answer, error) {
+	if now, _ := dataset.Find(*v.files.Load(), f.Name); now != f {
+		return nil, backend.ErrChanged
+	}
+	return source.Local(io.NopCloser(strings.NewReader("x"))), nil
+}
+
+func (v *view) List(ctx context.Context) (backend.Listing, error) {
+	l := backend.Listing{Files: slices.Clone(*v.files.Load()), Complete: true, Portable: true}
+	for _, f := range l.Files {
+		if err := backend.Persist(ctx, func() error { return backoff.Sleep(ctx, time.Second/time.Duration(len(l.Files))) }); err != nil {
+			return l, err
+		}
+		l.Pages = append(l.Pages, backend.Page{Kind: backend.FolderPage, Name: strings.TrimSuffix(f.Name, "f")})
+	}
+	if v.listed.Add(1); v.unsteady.Load() {
+		return l, backend.ErrUnsteady
+	}
+	return l, nil
+}
+
+type member struct {
+	*Source
+	view  *view
+	fleet *Fleet
+}
+
+// run gives a test members that have each listed once, in the order in which they are asked.
+func run(t *testing.T, count, votes int, test func(*testing.T, []*member)) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		dir, network, hosts := t.TempDir(), memnet.New(), ""
+		for i := range count {
+			hosts += fmt.Sprintf("p%d p%[1]d:7946 here\n", i)
+		}
+		roster, err := fleet.Init(strings.NewReader(hosts), dir)
+		must(t, err)
+		members := make([]*member, count)
+		for _, peer := range roster.Peers {
+			key, err := fleet.LoadKey(fleet.KeyPath(dir, peer.Name))
+			must(t, err)
+			id, err := fleet.NewIdentity(roster, key)
+			must(t, err)
+			m := &member{view: &view{scope: "tree"}, fleet: &Fleet{roster: roster, id: id, network: mesh.Network{Transport: network.Machine(peer.Name)}, votes: votes}}
+			m.view.files.Store(treeOf())
+			host, err := mesh.NewHost(m.fleet.network)
+			must(t, err)
+			defer host.Close()
+			must(t, host.Stay(id))
+			home := filepath.Join(dir, peer.Name)
+			must(t, os.MkdirAll(state.Dir(home), 0o700))
+			m.start(Config{Source: source.Over(m.view), Host: host, Home: home, Log: slog.New(slog.DiscardHandler)})
+			defer func() { m.Close() }()
+			above, _ := m.fleet.listers(t.Context(), m.offerFor(t.Context()).key)
+			members[len(above)] = m
+		}
+		var all sync.WaitGroup
+		for _, m := range members {
+			all.Go(func() { m.List(t.Context()) })
+		}
+		all.Wait()
+		test(t, members)
+	})
+}
+
+func (m *member) start(cfg Config) {
+	m.Source.Close()
+	m.Source = New(cfg)
+	m.Use(m.fleet)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// lists requires a member to come up with the tree as it sees that, within some time, and says whether it listed that itself.
+func (m *member) lists(t *testing.T, within time.Duration) (itself bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), within)
+	defer cancel()
+	l, err := m.List(ctx)
+	if must(t, err); !slices.Equal(l.Files, *m.view.files.Load()) {
+		t.Fatal("it has taken a wrong listing")
+	}
+	return l.Disown == nil
+}
+
+// lie replaces a member's lister with one that reads the question and then does as it likes.
+func (m *member) lie(do func(ctx context.Context, conn net.Conn, send func(answer) bool)) {
+	m.cfg.Host.Handle(protocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
+		from.Detach()
+		io.CopyN(io.Discard, conn, int64(len(dataset.Hash{})))
+		do(ctx, conn, func(a answer) bool { return binary.Write(conn, binary.BigEndian, a) == nil })
+	})
+}
+
+func TestALiarCostsOnlyTime(t *testing.T) {
+	listingOf := func(files *[]dataset.File) *body {
+		v := new(view)
+		v.files.Store(files)
+		l, _ := v.List(context.Background())
+		b, _ := encode(l)
+		return b
+	}
+	offering := func(named, sent *[]dataset.File) func(context.Context, net.Conn, func(answer) bool) {
+		return func(ctx context.Context, conn net.Conn, send func(answer) bool) {
+			name, b := listingOf(named), listingOf(sent)
+			defer name.close()
+			defer b.close()
+			send(answer{Verdict: ready, Digest: name.digest, Size: name.size})
+			conn.Read(make([]byte, 1))
+			io.Copy(conn, io.MultiReader(b.reader(), strings.NewReader(strings.Repeat("\x00", 99))))
+		}
+	}
+	for name, lie := range map[string]func(context.Context, net.Conn, func(answer) bool){
+		"another listing":                offering(treeOf("1"), treeOf("1")),
+		"another body under a true name": offering(treeOf("22"), treeOf("1")),
+		"that the tree is changing":      func(_ context.Context, _ net.Conn, send func(answer) bool) { send(answer{Verdict: unsteady}) },
+		"silence":                        func(ctx context.Context, conn net.Conn, _ func(answer) bool) { conn.Read(make([]byte, 1)) },
+		"that it is working": func(ctx context.Context, _ net.Conn, send func(answer) bool) {
+			for n := uint64(0); send(answer{Verdict: working, Requests: n}) && backoff.Sleep(ctx, heartbeat) == nil; n++ {
+			}
+		},
+	} {
+		for liar := range 2 {
+			t.Run(fmt.Sprint(name, "/", liar), func(t *testing.T) {
+				run(t, 4, 2, func(t *testing.T, members []*member) {
+					for _, m := range members {
+						m.view.files.Store(treeOf("22"))
+					}
+					members[liar].lie(lie)
+					members[3].lists(t, 30*time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestALiarCannotHaveTheTreeListedWithoutEnd(t *testing.T) {
+	run(t, 3, 2, func(t *testing.T, members []*member) {
+		before := members[0].view.listed.Load()
+		for range 3 * extraBatches {
+			members[2].lists(t, time.Minute)
+		}
+		if more := members[0].view.listed.Load() - before; more > extraBatches {
+			t.Errorf("another node had it list %d times", more)
+		}
+	})
+}
+
+func TestANodeListsForItselfWhereItSeesAnotherTree(t *testing.T) {
+	newest := func(version string, modified int64) *[]dataset.File {
+		files := treeOf()
+		(*files)[len(*files)-1].Version, (*files)[len(*files)-1].ModTime = version, modified
+		return files
+	}
+	for name, differ := range map[string]func(t *testing.T, lister, asker *member){
+		"another source": func(_ *testing.T, _, asker *member) {
+			asker.view.scope = "another"
+			asker.view.files.Store(treeOf("1"))
+		},
+		"another marker": func(_ *testing.T, _, asker *member) { asker.view.files.Store(newest("1", 99)) },
+		"a mirror that is behind this node's last listing": func(t *testing.T, lister, asker *member) {
+			later := append(*treeOf(), dataset.File{Name: "99/f", Size: 1, Version: "0", ModTime: 99})
+			lister.view.files.Store(&later)
+			asker.view.files.Store(&later)
+			asker.lists(t, time.Minute)
+			lister.view.files.Store(treeOf())
+			asker.start(asker.cfg)
+		},
+		"a read that contradicts the listing": func(t *testing.T, _, asker *member) {
+			asker.view.files.Store(treeOf("1"))
+			asker.Open(t.Context(), (*treeOf())[0], 0, 1)
+			asker.start(asker.cfg)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, 1, func(t *testing.T, members []*member) {
+				if members[1].lists(t, time.Minute) {
+					t.Error("it takes no listing even where it could")
+				}
+				differ(t, members[0], members[1])
+				members[1].lists(t, time.Minute)
+			})
+		})
+	}
+}
+
+func TestAListerIsNotBelievedForEverThatTheTreeIsChanging(t *testing.T) {
+	run(t, 2, 1, func(t *testing.T, members []*member) {
+		members[0].view.unsteady.Store(true)
+		before := members[1].view.listed.Load()
+		for range mostUnsteady {
+			if _, err := members[1].List(t.Context()); err != errUnsteady || members[1].view.listed.Load() > before {
+				t.Fatalf("the error is %v", err)
+			}
+		}
+		members[1].lists(t, time.Minute)
+	})
+}
+
+func TestEveryMemberOfALargeFleetHasTheListersOfItsGroup(t *testing.T) {
+	roster := new(fleet.Roster)
+	for i := range 800 {
+		roster.Peers = append(roster.Peers, fleet.Peer{Region: fmt.Sprint(i % 3)})
+	}
+	for votes, want := range map[int]int{1: 13, 5: 15, 41: 41} {
+		listers := 0
+		for self := range roster.Peers {
+			f := &Fleet{roster: roster, id: &fleet.Identity{Self: self}, votes: votes}
+			if above, _ := f.listers(t.Context(), dataset.Hash{7}); len(above) < votes {
+				listers++
+			} else if !slices.Contains(f.group(), self) {
+				t.Fatalf("%d is not in its own group", self)
+			}
+		}
+		if listers != want {
+			t.Errorf("with %d votes, %d members list, and not %d", votes, listers, want)
+		}
+	}
+}
