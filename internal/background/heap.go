@@ -34,10 +34,12 @@ func limitFor(live, overhead, files uint64) uint64 {
 	if files > 0 && live <= promised*step { // each collection must scan a long list
 		roomy = overhead + 2*live
 	}
-	steps := max((live+step-1)/step, promised)
-	room := uint64(max(int64(steps*step-uncounted)-mapped.Load(), 0))
-	return max(tight, min(max(roomy, leastLimit), room))
+	room := uint64(max(int64(stepsFor(live, files)*step-uncounted)-mapped.Load(), 0))
+	return max(tight, min(max(roomy, min(leastLimit, room-min(room, peakMargin))), room))
 }
+
+// stepsFor returns how many steps of memory the process keeps to.
+func stepsFor(live, files uint64) uint64 { return max((live+step-1)/step, files/filesPerStep+1) }
 
 // MakeRoom comes before a table of so many bytes is made. The collector cannot foresee that, so the table would come on top of the garbage.
 func MakeRoom(bytes int) {
@@ -102,5 +104,6 @@ func (w *heapWatch) afterCycle() {
 	}
 	w.recent = append(w.recent[max(len(w.recent)+1-recentCycles, 0):], live)
 	debug.SetMemoryLimit(int64(limitFor(slices.Min(w.recent), overhead, uint64(mostFiles.Load()))))
+	mostMapped.Store(new(cacheRoom(slices.Min(w.recent), overhead, uint64(mostFiles.Load()))))
 	runtime.AddCleanup(new(*byte), (*heapWatch).afterCycle, w) // which runs after the next collection
 }

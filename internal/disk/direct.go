@@ -31,7 +31,7 @@ type Director interface {
 // count towards the heap's goal and keep the collector busy. It takes no memory until it is touched.
 type Buffer struct {
 	Bytes  []byte
-	mapped bool
+	mapped int // how many of them take memory outside the heap
 }
 
 const hugePage = 2 << 20
@@ -43,16 +43,25 @@ func NewBuffer(size int) Buffer {
 		if mapped, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
 			preferHugePages(mapped)
 			background.Mapped(size)
-			return Buffer{mapped, true}
+			return Buffer{mapped, size}
 		}
 	}
 	return Buffer{Bytes: StoredBuffer(size)}
 }
 
+// Shrink gives back the memory after the first size bytes, which alone may be used afterwards.
+func (b *Buffer) Shrink(size int) {
+	if size = max((size+hugePage-1)/hugePage, 1) * hugePage; size < b.mapped {
+		_ = unix.Madvise(b.Bytes[size:b.mapped], unix.MADV_DONTNEED) // fails only on bad arguments
+		background.Mapped(size - b.mapped)
+		b.mapped = size
+	}
+}
+
 // Free gives the memory back. No slice of it may be used afterwards.
 func (b Buffer) Free() {
-	if b.mapped {
-		background.Mapped(-len(b.Bytes))
+	if b.mapped > 0 {
+		background.Mapped(-b.mapped)
 		_ = unix.Munmap(b.Bytes) // fails only on bad arguments
 	}
 }

@@ -168,7 +168,8 @@ func TestALiarCostsOnlyTime(t *testing.T) {
 	}
 	offering := func(named, sent *[]dataset.File) func(context.Context, net.Conn, func(answer) bool) {
 		return func(ctx context.Context, conn net.Conn, send func(answer) bool) {
-			name, b := listingOf(named), listingOf(sent)
+			send(answer{Verdict: working})
+			name, b := listingOf(named), listingOf(sent) // which makes it the last to be ready, and so the one that is asked for the body
 			defer name.close()
 			defer b.close()
 			send(answer{Verdict: ready, Digest: name.digest, Size: name.size})
@@ -178,7 +179,7 @@ func TestALiarCostsOnlyTime(t *testing.T) {
 	}
 	for name, lie := range map[string]func(context.Context, net.Conn, func(answer) bool){
 		"another listing":                offering(treeOf("1"), treeOf("1")),
-		"another body under a true name": offering(treeOf("22"), treeOf("1")),
+		"another body under a true name": offering(treeOf("a version that makes the body longer"), treeOf("1")),
 		"that the tree is changing":      func(_ context.Context, _ net.Conn, send func(answer) bool) { send(answer{Verdict: unsteady}) },
 		"silence":                        func(ctx context.Context, conn net.Conn, _ func(answer) bool) { conn.Read(make([]byte, 1)) },
 		"that it is working": func(ctx context.Context, _ net.Conn, send func(answer) bool) {
@@ -190,7 +191,7 @@ func TestALiarCostsOnlyTime(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", liar), func(t *testing.T) {
 				run(t, 4, 2, func(t *testing.T, members []*member) {
 					for _, m := range members {
-						m.view.files.Store(treeOf("22"))
+						m.view.files.Store(treeOf("a version that makes the body longer"))
 					}
 					members[liar].lie(lie)
 					members[3].lists(t, 30*time.Second)

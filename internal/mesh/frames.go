@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/background"
 	"mete/internal/scratch"
 	"mete/internal/wire"
 )
@@ -34,6 +35,9 @@ type intake struct {
 	ample  int                     // how much more may be lent before a quarter of the budget is left
 	unused int                     // the part of the budget that is in no buffer, lent or free
 	free   [bits.UintSize][][]byte // by class
+	made   int                     // the bytes of all buffers, which the process's pool counts
+	// trimming says that trim is due, and restless that a buffer has been lent since it last looked.
+	trimming, restless bool
 }
 
 func newIntake(longest, short, budget int, folder string) *intake {
@@ -54,6 +58,7 @@ func (in *intake) lend(size int) []byte {
 	class := classOf(size)
 	capacity := min(1<<class, in.longest)
 	in.mu.Lock()
+	in.restless = true
 	if buf := in.pop(class); buf != nil {
 		in.ample -= capacity
 		in.mu.Unlock()
@@ -61,18 +66,46 @@ func (in *intake) lend(size int) []byte {
 	}
 	for other := range in.free {
 		for in.unused < capacity && len(in.free[other]) > 0 {
-			in.unused += cap(in.pop(other))
+			in.drop(other)
 		}
 	}
-	fits := in.unused >= capacity
+	// A job with very long pieces has more than the usual budget, and needs that part whatever other jobs take.
+	fits := in.unused >= capacity && background.TakeBuffer(capacity, in.made < 2*in.longest || in.unused > pieceBudget)
 	if fits {
-		in.unused, in.ample = in.unused-capacity, in.ample-capacity
+		if !in.trimming {
+			in.trimming = true
+			time.AfterFunc(trimEvery, in.trim)
+		}
+		in.unused, in.ample, in.made = in.unused-capacity, in.ample-capacity, in.made+capacity
 	}
 	in.mu.Unlock()
 	if !fits {
 		return nil
 	}
 	return make([]byte, size, capacity)
+}
+
+// drop leaves a free buffer to the collector. The lock is held.
+func (in *intake) drop(class int) {
+	size := cap(in.pop(class))
+	in.unused, in.made = in.unused+size, in.made-size
+	background.ReturnBuffer(size)
+}
+
+const trimEvery = time.Second
+
+// trim drops the free buffers of an intake that is idle or closed, so that other jobs can have the memory. It repeats while there are buffers.
+func (in *intake) trim() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for class := range in.free {
+		for !in.restless && len(in.free[class]) > 0 {
+			in.drop(class)
+		}
+	}
+	if in.restless, in.trimming = false, in.made > 0; in.trimming {
+		time.AfterFunc(trimEvery, in.trim)
+	}
 }
 
 func (in *intake) pop(class int) (buf []byte) {

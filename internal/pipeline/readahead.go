@@ -1,5 +1,7 @@
 package pipeline
 
+import "mete/internal/background"
+
 const (
 	readAheadBytes = 16 << 20  // for all hashers together
 	maxReadAhead   = 8         // pieces, for one hasher
@@ -48,6 +50,9 @@ func (a *readAhead) start(piece int) bool {
 	size := d.job.Layout.Piece(piece).Size
 	if size < minReadAhead || !d.aheadRoom.TryAcquire(int64(d.job.Layout.PieceSize())) {
 		return false
+	} else if !background.TakeBuffer(d.job.Layout.PieceSize(), false) {
+		d.aheadRoom.Release(int64(d.job.Layout.PieceSize()))
+		return false
 	}
 	r := &earlyRead{piece: piece, buf: d.buffers.Get().(*[]byte), ended: make(chan struct{})}
 	a.queue = append(a.queue, r)
@@ -64,5 +69,6 @@ func (a *readAhead) discardBefore(piece int) {
 		<-a.queue[0].ended
 		a.disk.buffers.Put(a.queue[0].buf)
 		a.disk.aheadRoom.Release(int64(a.disk.job.Layout.PieceSize()))
+		background.ReturnBuffer(a.disk.job.Layout.PieceSize())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/background"
 	"mete/internal/depot"
 )
 
@@ -59,7 +60,7 @@ func (v *Vault) dispatch() {
 	defer v.mu.Unlock()
 	for len(v.queue) > 0 && v.ctx.Err() == nil {
 		n, due := v.nextRange()
-		if n > 0 {
+		if n > 0 && background.TakeBuffer(v.job.Layout.PieceSize(), v.load.out < 2) { // otherwise the end of a request wakes it
 			run := slices.Clone(v.queue[:n])
 			v.queue = v.queue[n:]
 			v.load.add(1)
@@ -132,6 +133,7 @@ func (v *Vault) readRun(run []*pieceRead) {
 	defer func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
+		background.ReturnBuffer(v.job.Layout.PieceSize())
 		v.load.add(-1)
 		v.piecesOut.add(-len(run))
 		v.wake()

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 
+	"mete/internal/background"
 	"mete/internal/disk"
 )
 
@@ -74,10 +75,19 @@ func (c *slots) take(block int, grow bool) *slot {
 	defer c.mu.Unlock()
 	for {
 		c.allocate(block)
+		c.giveWay(background.Overdrawn)
 		if s := c.takeIdle(grow); s != nil {
 			return s
 		}
 		c.freed.Wait()
+	}
+}
+
+// giveWay gives up idle slots from the end, for as long as the process is short of memory. Slots that are too few to be a cache stay. The caller holds mu.
+func (c *slots) giveWay(overdrawn func() bool) {
+	for n := len(c.all) - 1; c.count >= fewSlots && n >= max(2*minSlots, 2*c.lent) && c.all[n].users == 0 && overdrawn(); n-- {
+		c.memory.Shrink(n * len(c.all[n].blocks))
+		c.all, c.touched = c.all[:n], min(c.touched, n)
 	}
 }
 
@@ -119,10 +129,10 @@ func (s *Store) Lend(piece, size int) (buf []byte, giveBack func()) {
 func (c *slots) lend(offset int64, size int) (buf []byte, giveBack func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.count < fewSlots || c.lent >= c.count/2 {
+	if c.giveWay(background.Overdrawn); c.count < fewSlots || c.lent >= len(c.all)/2 { // there are none before the first direct I/O
 		return nil, nil
 	}
-	s := c.takeIdle(false) // there is none before the first direct I/O
+	s := c.takeIdle(false)
 	if s == nil {
 		return nil, nil
 	}
