@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -128,6 +130,11 @@ func (r *Room) neighboursLocked(a *agent) map[*agent]tenant {
 	return others
 }
 
+// anyClaim reports whether another sync on a's disk needs room.
+func (r *Room) anyClaim(a *agent) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.neighbours(a))), func(t tenant) bool { return t.claim.need > 0 })
+}
+
 // grant lets a's sync begin, or else returns the datasets that it waits for. A sync that does not fit even by itself
 // is tried when no other is running or would fit, since its need is only an upper bound.
 func (r *Room) grant(a *agent) (ahead []string) {
@@ -186,6 +193,9 @@ func (t *target) awaitRoom(ctx context.Context, model version) error {
 	}
 	t.Room.update(t.agent, func(self *tenant) { self.claim = c })
 	t.gatherClaims(ctx, c)
+	if free, _ := t.versions.space(); c.need > free || t.Room.anyClaim(t.agent) && 2*c.need > free {
+		t.dropAllTwins()
+	}
 	for said := false; ; said = true {
 		began := time.Now()
 		ahead := t.Room.grant(t.agent)

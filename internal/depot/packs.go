@@ -131,9 +131,10 @@ func (r *Reading) KeptChunks() int {
 func (d *Depot) FindIn(e Earlier) { d.earlier = e }
 
 // findEarlier returns the members of a pack that older copies have, by the seal's word, and a piece's worth of bytes with those in their places.
-func (d *Depot) findEarlier(piece int) (found []dataset.Extent, data []byte, err error) {
+func (d *Depot) findEarlier(piece int, kept []byte) (found []dataset.Extent, data []byte, err error) {
 	if at := d.job.Layout.Piece(piece); at.Pack && d.earlier != nil {
 		data = make([]byte, at.Size)
+		copy(data, kept) // so that those need not be read again
 		found, err = d.earlier.Read(piece, data)
 	}
 	return found, data, err

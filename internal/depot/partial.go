@@ -168,7 +168,8 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	d.mu.Lock()
 	partials, part := Remnants{piece: d.partials[piece]}, d.parts[piece]
 	d.mu.Unlock()
-	found, earlier, failure := d.findEarlier(piece)
+	kept := d.ReadKept(piece)
+	found, earlier, failure := d.findEarlier(piece, kept)
 	if failure != nil || len(partials[piece])+len(found) == 0 {
 		return nil, failure
 	}
@@ -193,9 +194,12 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 		}
 	}
 	size := d.job.Layout.Piece(piece).Size
-	inPlace := make([]byte, size)
-	if err := d.readWhatIsLeft(piece, inPlace); err != nil {
-		return nil, err
+	inPlace := kept
+	if kept == nil {
+		inPlace = make([]byte, size)
+		if err := d.readWhatIsLeft(piece, inPlace); err != nil {
+			return nil, err
+		}
 	}
 	take(inPlace) // or as much as the file has of it
 	if len(part) > 0 {

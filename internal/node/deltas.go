@@ -27,9 +27,8 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		spare := int64(disk.Bavail)*int64(disk.Bsize) - cfg.Job.Layout.Bytes()
 		room = min(max(spare/4, leastRoom), mostRoom)
 	}
-	read := func(piece int, buf []byte) error { return kept.ReadSlice(piece, 0, buf) }
 	previous := depot.ShareableFiles(cfg.Base, cfg.Job)
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: read, Previous: previous.Size, OpenBase: baseOpener(cfg.Base, cfg.Job, previous), Folder: folder, Room: room})
+	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Stayed: kept.Stayed, Previous: previous.Size, OpenBase: baseOpener(cfg.Base, cfg.Job, previous), Folder: folder, Room: room})
 }
 
 // baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base

@@ -88,6 +88,7 @@ type shared struct {
 func New(cfg Config, kept *depot.Depot, sums *SumNotes, host Host) (*Disk, *Vault) {
 	s := &shared{cfg: cfg, job: cfg.Job, depot: kept, host: host}
 	kept.FindIn(cfg.Earlier)
+	kept.Expect(cfg.InPlace)
 	s.disk, s.vault = newDisk(s, sums), newVault(s)
 	return s.disk, s.vault
 }

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"mete/internal/background"
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"slices"
 )
 
 // The files of a pack are imported one by one, perhaps from several places. If all have come, the pack is recorded.
@@ -72,12 +72,13 @@ func (h *importer) lacksFile(file int) bool {
 	return h.lacks(file, first, end)
 }
 
-// recordPacks follows the import of all files.
-func (h *importer) recordPacks() {
+// recordPacks follows the import of all files. It returns the packs of which it has kept only some.
+func (h *importer) recordPacks() (incomplete bitset.Set) {
 	h.present = map[int]int{}
 	if h.members == nil || h.known == nil {
-		return
+		return nil
 	}
+	incomplete = bitset.New(len(h.held))
 	records := len(h.job.Files)*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
 	background.MakeRoom(2 * records)
 	h.store.ExpectRecords(len(h.held), records)
@@ -85,8 +86,10 @@ func (h *importer) recordPacks() {
 	for piece, held := range h.held {
 		if !held && h.job.Layout.Piece(piece).Pack {
 			h.recordPack(piece, roots, kept)
+			incomplete.Put(piece, !h.held[piece] && !h.kept(piece))
 		}
 	}
+	return incomplete
 }
 
 // recordPack is given two empty buffers.
@@ -106,8 +109,8 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 		depot.KeepMembers(h.store, piece, depot.EncodeMembers(h.job, kept))
 	}
 	if whole {
-		if all.settled || !slices.ContainsFunc(slices.Collect(h.job.Layout.Extents(piece)), func(e dataset.Extent) bool { return h.members.of(e.File).guess }) {
-			delete(h.present, piece) // or else a wrong guess may have the pack fetched
+		if all.settled { // or else the seal may refute the pack, and have it fetched
+			delete(h.present, piece)
 		}
 		all.root = job.JoinRoots(roots)
 		members := depot.EncodeMembers(h.job, roots)

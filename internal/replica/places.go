@@ -65,6 +65,7 @@ func finishedCopies(out string, places []*place, finished bool) (folders []strin
 type knowledge struct {
 	judge        *facts.Judge
 	logs         []state.Folder // the oldest first, and the job's own last
+	scanning     string         // the output whose log each is reading
 	own, foreign *facts.Index
 	renamed      map[string][]int32 // by each other name that a file has facts under
 }
@@ -78,7 +79,7 @@ func (k *knowledge) close() {
 func (k *knowledge) each(visit func(*facts.Index, []facts.Fact)) (summaries []facts.Summary, err error) {
 	for n, log := range k.logs {
 		index := k.foreign
-		if n == len(k.logs)-1 {
+		if k.scanning = log.Out; n == len(k.logs)-1 {
 			index = k.own
 		}
 		summary, err := facts.Scan(log, func(record []facts.Fact) {
@@ -114,7 +115,12 @@ func (h *importer) learn() error {
 	find := names.Finder()
 	summaries, err := k.each(func(index *facts.Index, some []facts.Fact) {
 		file, ok := find(some[0].File.Name)
-		if !ok || some[0].File.Size != j.Files[file].Size || !h.lacksFile(file) {
+		if !ok || !h.lacksFile(file) {
+			return
+		} else if h.store != nil && k.scanning == h.store.LastCopy() {
+			h.noteLast(file, some)
+		}
+		if some[0].File.Size != j.Files[file].Size || !slices.ContainsFunc(some, func(f facts.Fact) bool { return !h.awaitsSeal(file, f) }) {
 			return
 		}
 		index.Add(file, some)

@@ -85,18 +85,6 @@ func (d *directFile) read(s *slot, offset int64, size int) ([]byte, error) {
 	return blocks[lead:][:size], nil
 }
 
-// hasDirectly is handle.has, by way of a slot.
-func (s *Store) hasDirectly(d *directFile, data []byte, offset int64) bool {
-	through := s.slots.take(d.Block, false)
-	defer s.slots.release(through)
-	for _, size := range []int{min(len(data), 512), len(data)} {
-		if stored, err := d.read(through, offset, size); err != nil || !slices.Equal(stored, data[:size]) {
-			return false
-		}
-	}
-	return true
-}
-
 // ends says something of the first and of the last block of a write.
 type ends struct{ first, last bool }
 

@@ -23,8 +23,13 @@ func (t *files) brief(at dataset.Piece) bool {
 
 // writePack puts data at an offset in a pack. It leaves alone any file that has its
 // bytes already, since that may be published, or shared with an older copy.
-func (t *files) writePack(piece, offset int, data []byte) error {
-	extents := slices.Collect(t.layout.ExtentsIn(piece, offset, offset+len(data)))
+func (t *files) writePack(piece, offset int, data []byte, stays []bool) error {
+	var extents []dataset.Extent
+	for nth, e := range slices.Collect(t.layout.ExtentsIn(piece, offset, offset+len(data))) {
+		if stays == nil || !stays[nth] {
+			extents = append(extents, e)
+		}
+	}
 	stored := t.storedExtents(extents)
 	fsys, release := disk.Keeping(t.fs)
 	defer release()
@@ -69,6 +74,14 @@ func (t *files) storedExtents(extents []dataset.Extent) (reads []disk.BatchRead)
 		}
 	}
 	return reads
+}
+
+// ReadPlaced puts in buf, which has a pack's size, what the disk itself has of its files. It passes over any that it cannot read.
+func (s *Store) ReadPlaced(piece int, buf []byte) {
+	extents := slices.Collect(s.layout.Extents(piece))
+	for n, stored := range s.files.storedExtents(extents) {
+		copy(extents[n].Of(buf), stored.Into)
+	}
 }
 
 // using calls use with a file's present name, which stays so meanwhile.

@@ -37,12 +37,11 @@ type bases struct {
 
 // A base is a recipe.Base. It may be used between acquire and release.
 type base struct {
-	File    // nil while it is closed
-	size    int64
-	users   int
-	luck    streak
-	pack    bool   // see acquirePack
-	current []byte // of a pack that is being sent: its new bytes
+	File  // nil while it is closed
+	size  int64
+	users int
+	luck  streak
+	pack  bool // see ofPack
 
 	all      *bases
 	file     int
@@ -57,13 +56,9 @@ func newBases(ctx context.Context, cfg Config) *bases {
 		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
 }
 
-// acquire returns nil if a piece has no base. A sender says how to read the piece; see acquirePack.
-func (all *bases) acquire(piece int, read func(piece int, buf []byte) error) *base {
-	at := all.layout.Piece(piece)
-	if at.Pack {
-		return all.acquirePack(piece, read)
-	}
-	file := at.File
+// acquire returns nil if a piece, which is no pack, has no base.
+func (all *bases) acquire(piece int) *base {
+	file := all.layout.Piece(piece).File
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	b, known := all.files[file]

@@ -11,7 +11,7 @@
 //	send.go      choosing a form for each link, and encoding
 //	link.go      what is remembered of a neighbour
 //	bases.go     the previous version's files
-//	pack.go      the base of a pack
+//	pack.go      the delta of a pack
 //	cache.go     the recipes that are kept
 package exchange
 
@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe"
@@ -33,8 +34,12 @@ import (
 // Config is what an Exchange works with.
 type Config struct {
 	Job *job.Job
-	// ReadPiece fills buf with a piece of the new copy.
-	ReadPiece func(piece int, buf []byte) error
+	// ReadPiece fills buf from an offset in a piece of the new copy.
+	ReadPiece func(piece, offset int, buf []byte) error
+	// InPlace, if not nil, returns the roots of a piece's extents that are as in the previous version, and lie in the new copy already; see depot.InPlace.
+	InPlace func(piece int) []dataset.Hash
+	// Stayed goes with InPlace, and is as in package depot.
+	Stayed func(file int) int64
 	// OpenBase opens the previous version of a file, for reading.
 	OpenBase func(file int) (f File, size int64, err error)
 	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
@@ -60,7 +65,9 @@ type Totals struct {
 // An Exchange serves one peer in one job. Its methods may be called concurrently.
 type Exchange struct {
 	job       *job.Job
-	readPiece func(int, []byte) error
+	readPiece func(int, int, []byte) error
+	stayed    func(int) int64
+	inPlace   func(int) []dataset.Hash
 	bases     *bases
 	cache     *cache
 	stop      context.CancelFunc
@@ -93,6 +100,9 @@ func New(cfg Config) *Exchange {
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
+	if x.inPlace, x.stayed = cfg.InPlace, cfg.Stayed; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
+		x.inPlace, x.stayed = func(int) []dataset.Hash { return nil }, func(int) int64 { return 0 }
+	}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
 	}
@@ -214,33 +224,54 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	core(e)
 }
 
+// unmoved returns the root that a piece has in its place, if that has this check. The piece is no pack.
+func (x *Exchange) unmoved(piece int, check wire.Check) []dataset.Hash {
+	if roots := x.inPlace(piece); roots != nil && wire.CheckOf(roots[0]) == check {
+		return roots
+	}
+	return nil
+}
+
 // decode reports whether a recipe gave the piece that its sender has.
 func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(step.Event)) bool {
 	at, form := x.job.Layout.Piece(m.Index), compressed
-	var old io.ReaderAt
-	var b *base
 	if recipe.UsesBase(m.Data) {
-		if b, form = x.bases.acquire(m.Index, nil), delta; b == nil {
-			return false
-		}
-		defer x.bases.release(b)
-		old = b
+		form = delta
 	}
 	d := <-x.decoders
 	defer func() { x.decoders <- d }()
 	d.piece = slices.Grow(d.piece[:0], at.Size)[:at.Size]
-	copied, err := d.Decode(d.piece, m.Data, old)
+	var b *base
+	var unread []dataset.Hash
+	copied, err := at.Size, error(nil)
+	if form == compressed {
+		copied, err = d.Decode(d.piece, m.Data, nil)
+	} else if at.Pack {
+		unread, copied, err = x.decodePack(d, m.Index, m.Data)
+	} else if b = x.bases.acquire(m.Index); b == nil {
+		return false
+	} else if unread = x.unmoved(m.Index, m.Check); unread == nil {
+		copied, err = d.Decode(d.piece, m.Data, b)
+	}
+	if b != nil {
+		defer x.bases.release(b)
+	}
 	if err != nil {
 		return false
 	}
-	e := step.Receive(x.job, id, &wire.Piece{Index: m.Index, Check: m.Check, Data: d.piece})
+	var e step.Received
+	if p := (&wire.Piece{Index: m.Index, Check: m.Check, Data: d.piece}); unread != nil {
+		e = step.ReceiveBeside(x.job, id, p, unread)
+	} else {
+		e = step.Receive(x.job, id, p)
+	}
 	if !e.Copy.Intact() {
 		return false
 	}
 	if b != nil {
 		b.luck.hit()
 	}
-	if !l.distrusted.Load() {
+	if !l.distrusted.Load() && (at.Pack || unread == nil) { // or else it has not been tried
 		x.cache.keep(key{m.Index, form}, m.Check, m.Data)
 	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))

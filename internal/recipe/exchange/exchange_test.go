@@ -61,9 +61,9 @@ func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 	p := &peer{t: t, id: lastID, disk: make([]byte, size)}
 	copy(p.disk, held)
 	p.Exchange = New(Config{Job: j, Folder: t.TempDir(), Room: room,
-		ReadPiece: func(i int, buf []byte) error {
+		ReadPiece: func(i, offset int, buf []byte) error {
 			p.diskReads++
-			copy(buf, p.piece(i))
+			copy(buf, p.piece(i)[offset:])
 			return nil
 		},
 		OpenBase: func(int) (File, int64, error) {

@@ -87,8 +87,8 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 		return r
 	}
 	var b *base
-	if k.form == delta {
-		if b = x.bases.acquire(k.piece, x.readPiece); b == nil {
+	if k.form == delta && !x.job.Layout.Piece(k.piece).Pack {
+		if b = x.bases.acquire(k.piece); b == nil {
 			return nil
 		}
 		defer x.bases.release(b)
@@ -103,10 +103,16 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 	return r
 }
 
+// An unindexed base is searched only around a piece's own offset. An index costs the disk thousands of reads, and finds only bytes that have moved far.
+type unindexed struct{ *base }
+
+func (unindexed) Index() *recipe.Index { return nil }
+
 // encode caches a recipe, or the word that none is worth having, unless a later try may do better.
 func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	at := x.job.Layout.Piece(k.piece)
-	if k.form == delta && !b.luck.worthTrying() {
+	unmoved := b != nil && x.unmoved(k.piece, check) != nil
+	if b != nil && !unmoved && !b.luck.worthTrying() {
 		x.cache.keep(k, check, nil)
 		return
 	}
@@ -116,14 +122,24 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	e := <-x.encoders
 	defer func() { x.encoders <- e }()
 	e.piece = slices.Grow(e.piece[:0], at.Size)[:at.Size]
-	if b != nil && b.pack {
-		copy(e.piece, b.current)
-	} else if x.readPiece(k.piece, e.piece) != nil {
+	if unmoved {
+		x.cache.keep(k, check, e.Unmoved(e.piece, at.Offset))
+		return
+	} else if k.form == delta && at.Pack {
+		if made, root, err := x.encodePack(e, k.piece); err == nil && (made == nil || wire.CheckOf(root) == check) {
+			x.cache.keep(k, check, made)
+		}
+		return
+	} else if x.readPiece(k.piece, 0, e.piece) != nil {
 		return
 	}
 	var made []byte
 	if k.form == delta {
-		if made = e.Encode(e.piece, at.Offset, b); made != nil {
+		var old recipe.Base = b
+		if stayed := x.stayed(at.File); stayed > min(at.Offset, max(b.size-int64(x.job.Layout.PieceSize()), 0)) {
+			old = unindexed{b}
+		}
+		if made = e.Encode(e.piece, at.Offset, old); made != nil {
 			b.luck.hit()
 		} else if b.indexing() {
 			return

@@ -1,0 +1,142 @@
+package agent
+
+// While an agent is idle, it gives the version in use a twin (see store.BuildTwin), so that the next release costs only
+// the writes that differ. A twin is the first thing to give up its room, and nothing is pruned for one.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/state"
+	"mete/internal/store"
+)
+
+const (
+	// twinRest is how many times as long as each step took the building then rests. That leaves a job six sevenths of the disk.
+	twinRest = 6
+	// twinDelay leaves the disk to the peers that finish just after this one.
+	twinDelay = 500 * time.Millisecond
+	// leastPatched is the size from which a file is worth a copy of its own, where it could be linked.
+	leastPatched = 4 << 20
+)
+
+// A twinKeeper builds one agent's twin. Other agents of the process may take that away.
+type twinKeeper struct {
+	mu    sync.Mutex
+	stop  func()  // ends the building, if any has begun
+	tried version // the last that it was begun for, since the last sync began
+}
+
+// haltTwin ends any building, which leaves nothing behind. A twin that is complete stays, for the sync that is about to begin.
+func (a *agent) haltTwin() {
+	a.twins.mu.Lock()
+	defer a.twins.mu.Unlock()
+	a.twins.haltLocked()
+	a.twins.tried = version{}
+}
+
+func (k *twinKeeper) haltLocked() {
+	if k.stop != nil {
+		k.stop()
+		k.stop = nil
+	}
+}
+
+// dropTwins removes the twin of every version but one, and reports whether that may have made room.
+func (a *agent) dropTwins(but version) (dropped bool) {
+	a.twins.mu.Lock()
+	defer a.twins.mu.Unlock()
+	if but == (version{}) || but != a.twins.tried {
+		a.twins.haltLocked()
+	}
+	all, _ := a.versions.list()
+	for _, v := range all {
+		dropped = v != but && store.DropTwin(a.versions.path(v)) || dropped
+	}
+	return dropped
+}
+
+// dropAllTwins is dropTwins for every dataset of this process that is on the same disk.
+func (a *agent) dropAllTwins() bool {
+	dropped := a.dropTwins(version{})
+	for other := range a.Room.neighbours(a) {
+		dropped = other.dropTwins(version{}) || dropped
+	}
+	return dropped
+}
+
+// tendTwin is called now and then while a finished version is served. It begins the twin once for each version.
+func (t *target) tendTwin(ctx context.Context) {
+	v := t.versions.current()
+	if t.versions.lowOnRoom() {
+		t.dropAllTwins()
+		return
+	}
+	t.twins.mu.Lock()
+	tried := t.twins.tried == v
+	t.twins.mu.Unlock()
+	if tried || t.release.named.interim || !t.versions.leadsTo(v) || t.Room.anyClaim(t.agent) {
+		return
+	}
+	t.dropTwins(v)
+	t.twins.mu.Lock()
+	defer t.twins.mu.Unlock()
+	t.twins.tried = v
+	t.twins.stop = background(ctx, func(ctx context.Context) {
+		if backoff.Sleep(ctx, twinDelay) != nil {
+			return
+		} else if err := t.buildTwin(ctx, v); err != nil && ctx.Err() == nil {
+			t.Log.Info("the next release is not being prepared for, so it will take longer", "why", err)
+		}
+	})
+}
+
+var errNoRoomForTwin = errors.New("that would leave under a fifth of the disk free")
+
+func (a *agent) buildTwin(ctx context.Context, v version) error {
+	root, err := state.Locate(a.versions.path(v))
+	if err != nil || store.HasTwin(root) {
+		return err
+	}
+	began := time.Now()
+	return store.BuildTwin(nil, root, store.TwinPlan{Copy: a.worthCopying(v, root), Step: func() error {
+		if free, size := a.versions.space(); free < size/5 {
+			return errNoRoomForTwin
+		}
+		err := backoff.Sleep(ctx, twinRest*time.Since(began))
+		began = time.Now()
+		return err
+	}})
+}
+
+// worthCopying says which files a twin needs its own copy of, on a disk without clones. Where versions may share files by links,
+// that is each large one which is likely to be patched: the last release has changed it, or it is most of the dataset.
+func (a *agent) worthCopying(v version, root string) func(name string, info disk.Info) bool {
+	if !a.mayLink(v, version{}) {
+		return func(string, disk.Info) bool { return true }
+	}
+	all, _ := a.versions.list()
+	total := sync.OnceValue(func() int64 {
+		var bytes atomic.Int64
+		if outline, err := depot.ReadOutline(root); err == nil {
+			outline.MayList(func(f dataset.File) bool { return bytes.Add(f.Size) < 0 })
+		}
+		return bytes.Load()
+	})
+	return func(name string, info disk.Info) bool {
+		if info.Size < leastPatched {
+			return false
+		}
+		return 2*info.Size > total() || info.Links == 1 && slices.ContainsFunc(all, func(other version) bool {
+			return other != v && !gone(disk.Join(a.versions.path(other), name))
+		})
+	}
+}

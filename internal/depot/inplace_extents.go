@@ -1,0 +1,144 @@
+package depot
+
+// A job's files may start as those of the last copy, so many extents are right before the job has read a byte.
+// The import says which root each should have. That is only a claim, which spares a read and a write:
+// a piece that rests on it is not called saved, and is not published, until the disk has given it back with its root.
+
+import (
+	"slices"
+
+	"mete/internal/bitset"
+	"mete/internal/dataset"
+	"mete/internal/protocol/step"
+	"mete/internal/store"
+)
+
+// InPlace says what an import has left in the places of the pieces that a job lacks.
+type InPlace struct {
+	// Roots has, by piece, the root of the last version's bytes there.
+	Roots map[int]dataset.Hash
+	// Packs has those whose KeepMembers record the import has just made. It may be nil.
+	Packs bitset.Set
+}
+
+// Expect takes over what is in place. Call it before any piece is written.
+func (d *Depot) Expect(p InPlace) { d.inPlace = p }
+
+// InPlace returns the root that each extent of a piece should have as it lies on the disk, with zeros where
+// that is unknown. It returns nil if none is known.
+func (d *Depot) InPlace(piece int) []dataset.Hash {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	kept := d.partials[piece]
+	if root, ok := d.inPlace.Roots[piece]; ok && len(kept) == 0 {
+		return []dataset.Hash{root}
+	} else if d.inPlace.Packs == nil || !d.inPlace.Packs.Has(piece) || len(kept) != 1 {
+		return nil
+	}
+	roots := make([]dataset.Hash, len(kept[0].members)/d.job.RootSize())
+	for nth := range roots {
+		copy(roots[nth][:d.job.RootSize()], kept[0].members[nth*d.job.RootSize():])
+	}
+	return roots
+}
+
+// Stayed returns the end of the last piece of a file that has turned out to be as it was in its place, or 0. Bytes before it have hardly moved.
+func (d *Depot) Stayed(file int) int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	first, _ := d.job.Layout.FilePieces(file)
+	return int64(max(d.stayed[file]-first, 0)) * int64(d.job.Layout.PieceSize())
+}
+
+// unsettlePlace withdraws the claims about a piece. The lock is held.
+func (d *Depot) unsettlePlace(piece int) {
+	if delete(d.inPlace.Roots, piece); d.inPlace.Packs != nil {
+		d.inPlace.Packs.Remove(piece)
+	}
+}
+
+// PutUnread is Put for a piece whose data lacks some extents, because they are in place. unread has the roots of those, and zeros for the others.
+func (d *Depot) PutUnread(e step.Store, unread []dataset.Hash) error {
+	d.dropIfUnchecked(e.Index)
+	d.mu.Lock()
+	d.unchecked[e.Index] = store.Piece{Index: e.Index, Root: e.Root} // the sync that saves it will call it settled
+	d.uncheckedBytes += int64(d.job.Layout.Piece(e.Index).Size)
+	d.assumed[e.Index] = true
+	d.mu.Unlock()
+	roots, stays := d.job.RootsBeside(e.Index, e.Data, unread), make([]bool, len(unread))
+	for nth, root := range unread {
+		stays[nth] = root != dataset.Hash{}
+	}
+	return d.build(e, roots, stays)
+}
+
+// build records why a piece is right, and writes each extent that does not stay. Every piece of every job is stored by it.
+func (d *Depot) build(e step.Store, roots []dataset.Hash, stays []bool) error {
+	var members MemberRoots
+	if d.job.Layout.Piece(e.Index).Pack {
+		members = EncodeMembers(d.job, roots)
+		NotePack(d.Store, e.Root, members)
+	}
+	for nth, root := range d.InPlace(e.Index) {
+		if root != (dataset.Hash{}) && root != roots[nth] {
+			d.mu.Lock()
+			d.unsettlePlace(e.Index)
+			d.mu.Unlock()
+		} else if file := d.job.Layout.Piece(e.Index).File; members == nil {
+			d.mu.Lock()
+			d.stayed[file] = max(d.stayed[file], e.Index+1)
+			d.mu.Unlock()
+		}
+	}
+	d.witnessWrite(store.Piece(e.Held), e.Why, e.Stamp, members)
+	return d.WriteExtents(store.Piece(e.Held), e.Data, stays)
+}
+
+// ReadKept reads together those files of a pack that should be in place. It returns the pack's bytes if each had its root, and otherwise nil.
+func (d *Depot) ReadKept(piece int) []byte {
+	roots := d.InPlace(piece)
+	if roots == nil || !d.job.Layout.Piece(piece).Pack {
+		return nil
+	}
+	data := make([]byte, d.job.Layout.Piece(piece).Size)
+	d.ReadPlaced(piece, data)
+	intact := true
+	for nth, e := range slices.Collect(d.job.Layout.Extents(piece)) {
+		intact = intact && (roots[nth] == dataset.Hash{} || d.job.ExtentRoot(e, e.Of(data)) == roots[nth])
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.confirmed[piece] = intact; !intact {
+		d.unsettlePlace(piece)
+		return nil
+	}
+	return data
+}
+
+// staying returns which extents of a piece, which have these roots, have been read in their places in this run. It may return nil.
+func (d *Depot) staying(piece int, roots []dataset.Hash) (stays []bool) {
+	d.mu.Lock()
+	confirmed := d.confirmed[piece]
+	d.mu.Unlock()
+	for nth, root := range d.InPlace(piece) {
+		stays = append(stays, confirmed && root == roots[nth])
+	}
+	return stays
+}
+
+// PassUnread follows a pass that has found every piece right. It reports whether the next Sync has any more to call saved.
+func (d *Depot) PassUnread() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	some := len(d.assumed) > 0
+	for piece := range d.assumed {
+		d.pass(d.unchecked[piece])
+	}
+	return some
+}
+
+func (d *Depot) isAssumed(piece int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.assumed[piece]
+}

@@ -1,0 +1,263 @@
+package store
+
+// A twin is a private copy of a published output, which lies in that output's state folder. The next job takes it as its
+// stage, by one rename, and then writes only what differs. No reader has ever been able to reach it.
+//
+// Nothing rests on a twin. It holds only bytes that its output has too, it may be removed at any time, and
+// a job reads back whatever it keeps of it. It appears under its name only when it is complete and durable.
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// A twin is built in steps of about so many bytes or files, each of which ends with a sync.
+const twinStepBytes, twinStepFiles = 8 << 20, 1024
+
+// A TwinPlan says how to build a twin.
+type TwinPlan struct {
+	// Copy reports whether a file that cannot be cloned is to be copied. The twin lacks any other.
+	Copy func(name string, info disk.Info) bool
+	// Step is called before the first write and after each step. An error ends the building.
+	Step func() error
+}
+
+// HasTwin reports whether an output, as Locate names it, has a twin.
+func HasTwin(out string) bool {
+	_, exists, _ := disk.Stat(disk.OS, state.Twin.In(state.Dir(out)))
+	return exists
+}
+
+// DropTwin removes an output's twin, and reports whether there was one. It may be called while one is being built.
+func DropTwin(out string) (dropped bool) {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return false
+	}
+	// A job may be taking the twin, so it first loses its name.
+	_ = disk.RemoveAll(h.fs, h.path(state.OldTwin))
+	dropped = h.fs.Move(h.path(state.Twin), h.path(state.OldTwin)) == nil
+	_ = disk.RemoveAll(h.fs, h.path(state.OldTwin)) // or else the next call does
+	return dropped
+}
+
+// BuildTwin gives a published output a twin of the files that are as mete left them. It builds none on a disk
+// that several machines share. If it fails, it leaves nothing behind. A nil fsys means OS.
+func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (err error) {
+	h, err := newHome(fsys, out)
+	if err != nil || h.claimed {
+		return err
+	}
+	r, err := h.readReceipt(state.Published)
+	if r == nil {
+		return err
+	}
+	b := &twinBuilder{home: h, plan: plan, top: h.path(state.NewTwin), buf: disk.StoredBuffer(copyBytes)}
+	defer disk.RemoveAll(h.fs, b.top)
+	if err := cmp.Or(disk.RemoveAll(h.fs, b.top), plan.Step()); err != nil {
+		return err
+	}
+	for name, e := range r.entries.All() {
+		if err := b.add(name, e); err != nil {
+			return err
+		}
+	}
+	if err := b.step(); err != nil || !b.begun {
+		return err
+	}
+	return h.fs.Move(b.top, h.path(state.Twin))
+}
+
+type twinBuilder struct {
+	home
+	plan      TwinPlan
+	top       string
+	buf       []byte
+	cloneless bool
+	begun     bool     // top exists
+	unsynced  []string // files and folders
+	bytes     int64    // copied since the last step
+}
+
+func (b *twinBuilder) add(name string, e entry) error {
+	from, to := disk.Join(b.out, name), disk.Join(b.top, name)
+	if e.Type.IsDir() {
+		b.begun, b.unsynced = true, append(b.unsynced, to)
+		return disk.MakeFolders(b.fs, b.dir, to)
+	}
+	info, exists, _ := disk.Stat(b.fs, from)
+	if !exists || e.Type != 0 || info.Size == 0 || !e.describes(info) || b.cloneless && !b.plan.Copy(name, info) {
+		return nil
+	}
+	made, err := b.duplicate(name, from, to, info)
+	if now, _, _ := disk.Stat(b.fs, from); err != nil || !made || !e.describes(now) {
+		if errors.Is(err, fs.ErrPermission) || disk.Damaged(err) || disk.Missing(err) { // the next job will see to that file
+			err = nil
+		}
+		return cmp.Or(err, disk.RemoveAll(b.fs, to))
+	}
+	if b.begun, b.unsynced = true, append(b.unsynced, to); len(b.unsynced) >= twinStepFiles {
+		err = b.step()
+	}
+	return cmp.Or(err, b.fs.SetTime(to, info.Modified))
+}
+
+// duplicate clones a file, or copies it if the plan says so. A copy has holes in place of long runs of zeros.
+func (b *twinBuilder) duplicate(name, from, to string, info disk.Info) (made bool, err error) {
+	f, err := disk.Create(b.fs, to)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = cmp.Or(err, f.Close()) }()
+	source, err := b.fs.OpenFile(from, os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer source.Close()
+	if b.cloneless = b.cloneless || f.Clone(source) != nil; !b.cloneless || !b.plan.Copy(name, info) {
+		return !b.cloneless, nil
+	}
+	for offset := int64(0); offset < info.Size; offset += copyBytes {
+		data, err := disk.ReadStored(b.fs, from, offset, int(min(info.Size-offset, copyBytes)), b.buf)
+		if err == nil && (len(data) < copyBytes || slices.ContainsFunc(data, func(c byte) bool { return c != 0 })) {
+			_, err = f.WriteAt(data, offset)
+		}
+		if b.bytes += int64(len(data)); err == nil && b.bytes >= twinStepBytes {
+			err = cmp.Or(f.Sync(), b.step())
+			f.Advise(disk.Evict, 0, 0)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, f.Truncate(info.Size)
+}
+
+// step makes what has been built durable, and takes it out of the page cache.
+func (b *twinBuilder) step() error {
+	names := b.unsynced
+	b.unsynced, b.bytes = nil, 0
+	err := errors.ErrUnsupported
+	if f, missing := b.fs.OpenFile(b.path(state.Published), os.O_RDONLY); missing == nil {
+		defer f.Close()
+		if len(names) > maxSyncs && disk.SyncAllIsQuicker(b.fs, b.dir, len(names)) {
+			err = f.SyncAll()
+		}
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = disk.Each(b.fs, len(names), func(fsys disk.FS, i int) error { return fsys.SyncDir(names[i]) })
+	}
+	for _, name := range names {
+		disk.EvictFile(b.fs, name, copyBytes+twinStepBytes)
+	}
+	return cmp.Or(err, b.plan.Step())
+}
+
+// LastCopy returns the copy that this job's follows, as Locate names it. It may not exist.
+func (s *Store) LastCopy() string { return s.lastCopy() }
+
+// TakeTwin makes the last copy's twin the stage, if there is one and the job has staged nothing. It comes before
+// any file is adopted or begun, and ReleaseTwin comes after.
+func (s *Store) TakeTwin() error {
+	t, twin := s.files, state.Twin.In(state.Dir(s.lastCopy()))
+	_, staged, err := disk.Stat(s.fs, t.stage)
+	if top, exists, _ := disk.Stat(s.fs, twin); staged || err != nil || !exists || t.published || top.Type.IsDir() == singleFile(s.layout) {
+		return err
+	}
+	// It is weeded under a name that any later opening clears away, since a stray on the stage would pass for somebody's work.
+	taken := s.path("twin" + disk.TempSuffix)
+	if s.fs.Move(twin, taken) != nil {
+		return nil // the job does without
+	}
+	var mu sync.Mutex
+	var unwanted []string
+	err = disk.WalkNames(s.fs, taken, func(_ disk.FS, name string, info disk.Info) error {
+		file, listed := t.index.Find(name)
+		switch {
+		case info.Type == 0 && listed && regular(s.layout.Files[file]) && s.layout.Files[file].Size > 0:
+			t.each[file].staged, t.each[file].origin = true, fromTwin
+		case !info.Type.IsDir() || name != "" && !t.index.HasBelow(name):
+			mu.Lock()
+			defer mu.Unlock()
+			unwanted = append(unwanted, strings.Clone(name))
+		}
+		return nil
+	})
+	for i := 0; i < len(unwanted) && err == nil; i++ {
+		t.relisted(disk.Join(taken, disk.Parent(unwanted[i])))
+		err = disk.RemoveAll(s.fs, disk.Join(taken, unwanted[i]))
+	}
+	if err == nil {
+		err = t.sync(s.journal.File())
+	}
+	if _, left, _ := disk.Stat(s.fs, taken); err == nil && left {
+		err = s.fs.Move(taken, t.stage)
+	}
+	t.named(t.stage)
+	return disk.Explain(err)
+}
+
+// mirrors reports whether a file from the twin is still a copy of one that has this info. The caller holds opening and moving.
+func (t *files) mirrors(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
+	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), t.layout.Files[file].Name) {
+		return staged, false
+	}
+	staged, err := fsys.Stat(t.stagedName(file))
+	// A repair makes a new inode, and the twin may have copied the damage.
+	return staged, err == nil && original.Type == 0 && staged.Links == 1 && staged.Size == original.Size && staged.Modified == original.Modified &&
+		cmp.Or(original.Born, original.Changed) <= staged.Changed
+}
+
+// BeginAsLast has a file that the job has not begun start as the last copy's file of its name, which has this size.
+// It does so only if that costs no copying, because the twin has the file or the disk can clone it, and reports whether it did.
+func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err error) {
+	t, f := s.files, s.layout.Files[file]
+	from := disk.Join(s.lastCopy(), f.Name)
+	original, exists, _ := disk.Stat(fsys, from)
+	if !exists || original.Type != 0 || original.Size != size {
+		return false, nil
+	}
+	err = t.using(file, func(name string) error {
+		if _, begun = t.mirrors(fsys, file, from, original); !begun && !t.each[file].staged && !t.published {
+			begun = t.makeRoom(file) == nil && t.clone(from, name)
+		}
+		if begun {
+			t.each[file].staged, t.each[file].origin = true, otherOrigin
+			t.each[file].cloned.Store(true)
+		}
+		return nil
+	})
+	if !begun || err != nil {
+		return false, err
+	}
+	if t.changed(file); size != f.Size {
+		h, err := t.acquire(file, true) // which sets its size
+		if t.release(h); err != nil {
+			return false, disk.Explain(err)
+		}
+	}
+	return true, t.setStagedTime(file)
+}
+
+// ReleaseTwin removes the twin's files that have been neither adopted nor begun. A large one stays, since its blocks are as good as new ones.
+func (s *Store) ReleaseTwin() error {
+	t := s.files
+	return disk.Each(s.fs, len(t.each), func(fsys disk.FS, file int) error {
+		if t.each[file].origin != fromTwin {
+			return nil
+		} else if t.each[file].origin = otherOrigin; s.layout.Files[file].Size > int64(s.layout.PieceSize()) {
+			t.each[file].cloned.Store(true)
+			return nil
+		}
+		t.each[file].staged = false
+		return fsys.Remove(t.stagedName(file))
+	})
+}
