@@ -99,7 +99,7 @@ func (t *target) tendTwin(ctx context.Context) {
 	})
 }
 
-var errNoRoomForTwin = errors.New("that would leave under a fifth of the disk free")
+var errNoRoomForTwin = errors.New("that would leave under an eighth of the disk free")
 
 func (a *agent) buildTwin(ctx context.Context, v version) error {
 	root, err := state.Locate(a.versions.path(v))
@@ -108,7 +108,7 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 	}
 	began := time.Now()
 	return store.BuildTwin(nil, root, store.TwinPlan{Copy: a.worthCopying(v, root), Step: func() error {
-		if free, size := a.versions.space(); free < size/5 {
+		if free, size := a.versions.space(); free < size/8 {
 			return errNoRoomForTwin
 		}
 		err := backoff.Sleep(ctx, twinRest*time.Since(began))

@@ -82,7 +82,10 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 			foreign = append(foreign, restated)
 		}
 	}
-	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) }
+	superseded := h.superseded(file, all)
+	unrelated := func(f facts.Fact) bool {
+		return !h.known.judge.Related(file, f) || f.File.Name == b.is.Name && slices.Contains(superseded, f.File.Version)
+	}
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
 	for _, f := range slices.Concat(foreign, own) {
 		if !slices.Contains(b.versions, f.File.Version) && !f.Why.Guessed {

@@ -5,6 +5,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -41,12 +42,18 @@ func (h *importer) noteLast(file int, some []facts.Fact) {
 	}
 }
 
-// awaitsSeal reports whether a fact is about a finished file that has been changed since. The seal will say which
-// pieces have stayed, and the job then finds those by their roots. So the file is not worth reading as a guess.
-func (h *importer) awaitsSeal(file int, f facts.Fact) bool {
-	was, is := *f.File, h.job.Files[file]
-	changed := was.Object == is.Object && seal.NamedVersion(was) == seal.NamedVersion(is) && !was.SameByETag(is) && !facts.Relabelled(was, is)
-	return h.job.Rule == job.Seal && changed && f.Why.Final
+// superseded returns the finished versions, among some facts, that a sealed job's file has replaced. The seal will say which
+// pieces have stayed, and the job then finds those by their roots. So such a version is not worth reading as a guess.
+func (h *importer) superseded(file int, all []facts.Fact) (versions []string) {
+	is := &h.job.Files[file]
+	for _, f := range all {
+		was := f.File
+		if h.job.Rule == job.Seal && f.Why.Final && was.Version != is.Version && was.Name == is.Name && was.Object == is.Object &&
+			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !slices.Contains(versions, was.Version) && !facts.Relabelled(*was, *is) {
+			versions = append(versions, was.Version)
+		}
+	}
+	return versions
 }
 
 // beginAsLast follows the import of all files. It returns, by piece, the roots of what it has put in place.

@@ -120,7 +120,7 @@ func (h *importer) learn() error {
 		} else if h.store != nil && k.scanning == h.store.LastCopy() {
 			h.noteLast(file, some)
 		}
-		if some[0].File.Size != j.Files[file].Size || !slices.ContainsFunc(some, func(f facts.Fact) bool { return !h.awaitsSeal(file, f) }) {
+		if some[0].File.Size != j.Files[file].Size {
 			return
 		}
 		index.Add(file, some)
