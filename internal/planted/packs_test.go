@@ -7,6 +7,6 @@ var inPacks = []mutant{
 		"sim.TestNightsWithPacks", "peer"},
 	{"hashed and unhashed files in one pack", "job/job.go", "\t\treturn hashed\n", "\t\treturn plain\n",
 		"job.TestFilesThatNeedAQuorumShareNoPackWithOthers", "mixed"},
-	{"no deltas of packs after done", "recipe/exchange/pack.go", "retired && read == nil", "retired",
+	{"no deltas of packs after done", "recipe/exchange/pack.go", "b == nil && p.size == len(e.piece)", "b == nil",
 		"fleettest.TestAChangedPackCostsOnlyItsChangedFiles", "late peer"},
 }
