@@ -74,6 +74,9 @@ func (a *agent) step(ctx context.Context) error {
 		a.lookAt(s.since.Add(source.CacheLife))
 		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.terms.Marker, source.CacheLife)
 	case again && time.Since(s.since) >= a.Settle, a.isWhole(s), a.fleetIsSyncing(ctx, s, s.since.Add(a.Settle)):
+		if a.finishesFirst(s) {
+			return nil
+		}
 		a.beginInTurn(ctx, s)
 		a.unsettled = 0
 		return nil

@@ -108,11 +108,19 @@ func (a *agent) rest(ctx context.Context) {
 		if a.watcher != nil {
 			check = time.After(time.Until(a.watcher.Due()))
 		}
+		var finished <-chan time.Time
+		if a.finishing.holds {
+			finished = time.After(checkFinishing)
+		}
 		seal := cmp.Or(a.sealCheck, new(sealCheck))
 		select {
 		case <-ctx.Done():
 			return
 		case <-look:
+		case <-finished:
+			if a.finishing.holds = a.worthFinishing(); !a.finishing.holds {
+				a.lookBy(time.Now())
+			}
 		case <-a.Now:
 			a.urged = true
 			a.obey()

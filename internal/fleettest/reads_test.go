@@ -3,6 +3,7 @@ package fleettest
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,4 +41,67 @@ func TestReadingTheListingUsesNoCredit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// thinUplinks makes the fleet's links slow beside the vault, as they are in a real fleet, where shares are read early and spread slowly.
+var thinUplinks = []string{"--marker", "READY", "--every", "1s", "--upload-limit", "20kB"}
+
+func TestAChangeInMidSyncDoesNotBuyTheDataAgain(t *testing.T) {
+	t.Parallel()
+	const files, chunks = 4, 100
+	for name, change := range map[string]func(f *Fleet){
+		"a small release": func(f *Fleet) {
+			f.Vault.Put("a note", []byte("which comes first"))
+			f.Vault.Put("READY", []byte("2"))
+		},
+		"a member leaves": func(f *Fleet) {
+			f.Peers[0].Stop()
+			f.Edit("remove", f.Peers[0].Name)
+			f.Peers = f.Peers[1:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 12, func(f *Fleet) {
+				for n := range files {
+					f.Vault.Put(fmt.Sprint("file", n), Chunks(chunks, fmt.Sprint(n)))
+				}
+				f.Vault.Put("READY", []byte("1"))
+				f.Peers.Agent(thinUplinks...)
+				read := 0
+				Until(func() bool { read += f.Vault.TakeBill().Total; return read >= files*chunks })
+				change(f)
+				f.Peers.AwaitCurrent("")
+				if again := f.Vault.TakeBill().Total; again > files*chunks/3 {
+					f.Errorf("%d of %d chunks were read again", again, files*chunks)
+				}
+			})
+		})
+	}
+}
+
+func TestFrequentReleasesDoNotStarveAnAgent(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		const files, chunks = 5, 100
+		sums := []string{""}
+		release := func(n int) {
+			for file := range files {
+				if n == 0 || file == n%files {
+					f.Vault.Put(fmt.Sprint("file", file), Chunks(chunks, fmt.Sprint(file, n)))
+				}
+			}
+			f.Vault.Put("READY", fmt.Append(nil, n))
+			sums = append(sums, f.Vault.Sum())
+		}
+		release(0)
+		f.Peers.Agent(thinUplinks...)
+		starved := func(p *Peer) bool { return p.Count(`"event":"switched"`) == 0 }
+		for n := 1; slices.ContainsFunc(f.Peers, starved); n++ {
+			if n > 100 {
+				f.Fatal("some agent has not switched in a hundred releases")
+			}
+			time.Sleep(3 * time.Second)
+			release(n)
+		}
+		f.Peers.AwaitCurrent(sums[:len(sums)-1]...)
+	})
 }

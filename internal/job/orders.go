@@ -1,6 +1,10 @@
 package job
 
 import (
+	"math/bits"
+	"slices"
+	"strconv"
+
 	"mete/internal/order"
 	"mete/internal/quorum"
 )
@@ -11,19 +15,56 @@ const (
 	runsPerPeer             = 32                // at least, so that a change to a small part of the data still has many readers
 )
 
-// ReaderOrders returns the readers of each piece. A job in which any piece needs a quorum has no runs, nor has a seal's table.
+// ReaderOrders returns the readers of each piece.
 func (j *Job) ReaderOrders() *order.Order {
-	if j.Rule == Quorum {
-		return order.New(j.Orders(), j.Peers).InTeams(j.QuorumTable().Team())
+	drawn := order.New(j.Orders(), j.Peers)
+	switch pieces, _ := j.Pages(); {
+	case j.Rule == Quorum:
+		return drawn.InTeams(j.QuorumTable().Team())
+	case j.KeepsReaders():
+		return drawn.Led(j.firstReaders(), j.runLength())
+	default:
+		return drawn.InRuns(j.runLength(), pieces)
 	}
+}
+
+// KeepsReaders reports whether the first readers of the data follow from the names of members and files, and so stay much the same
+// from one job to the next. Where a vote may settle a piece, liars must not know its readers beforehand.
+func (j *Job) KeepsReaders() bool { return j.Rule == Crash || j.Rule == Seal || j.Rule.Signed() && j.Liars == 0 }
+
+// dealByName returns the first reader of each piece, but for those of a seal's table.
+func (j *Job) dealByName() []uint16 {
+	members := slices.Clip(j.Members)
+	for n := len(members); n < j.Peers; n++ {
+		members = append(members, strconv.Itoa(n))
+	}
+	return order.ByName(members, j.spans(), j.runLength())
+}
+
+// spans lists the packs and the larger files of the data.
+func (j *Job) spans() (spans []order.Span) {
 	pieces, _ := j.Pages()
-	run := min(longestRun/j.Layout.PieceSize(), pieces/(runsPerPeer*j.Peers))
+	for first := 0; first < pieces; {
+		file := j.Layout.Piece(first).File
+		_, end := j.Layout.FilePieces(file)
+		spans, first = append(spans, order.Span{Name: j.Files[file].Name, Pieces: end - first}), end
+	}
+	return spans
+}
+
+// runLength is 1 for a job in which any piece needs a quorum. Where readers are kept it is a power of two, so that it seldom changes.
+func (j *Job) runLength() int {
+	pieces, _ := j.Pages()
+	run := max(min(longestRun/j.Layout.PieceSize(), pieces/(runsPerPeer*j.Peers)), 1)
+	if j.KeepsReaders() {
+		run = 1 << (bits.Len(uint(run)) - 1)
+	}
 	for n := 0; run > 1 && n < len(j.Files); n++ {
-		if j.ByQuorum(n) && j.Files[n].Size > 0 || run*j.Layout.PieceSize() < shortestRun {
+		if !j.KeepsReaders() && j.ByQuorum(n) && j.Files[n].Size > 0 || run*j.Layout.PieceSize() < shortestRun {
 			run = 1
 		}
 	}
-	return order.New(j.Orders(), j.Peers).InRuns(max(run, 1), pieces)
+	return run
 }
 
 // QuorumTable computes how many matching claims settle a piece of this job. It goes with ReaderOrders. Only the quorum rule

@@ -11,8 +11,12 @@ func TestOnlyLargeJobsWithNoQuorumsAreReadInRuns(t *testing.T) {
 	for _, c := range []struct {
 		rule       Rule
 		peers, run int
-	}{{Crash, 4, 16}, {Crash, 200, 6}, {Crash, 800, 1}, {Quorum, 4, 1}, {Checksum, 4, 1}} { // the file has no checksum
-		j, err := New(Spec{Peers: c.peers, Files: []dataset.File{{Size: 40e9}}, ChunkSize: 10000, PieceChunks: 100, Rule: c.rule})
+	}{{Crash, 4, 16}, {Crash, 200, 4}, {Crash, 800, 1}, {Quorum, 4, 1}, {Checksum, 4, 1}} { // the file has no checksum
+		spec := Spec{Peers: c.peers, Files: []dataset.File{{Size: 40e9}}, ChunkSize: 10000, PieceChunks: 100, Rule: c.rule}
+		if c.rule.Signed() {
+			spec.Declaration = Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3, Risk: 1e-9}
+		}
+		j, err := New(spec)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,6 +14,9 @@
 // first reader can ask the vault for them together. All three properties still hold.
 // So they do where a team of peers comes before the draws (see InTeams).
 //
+// Where no vote rests on the orders, the first draw goes by names instead, so that it outlasts the job (see ByName).
+// The load at rank 0 is then as even, and the rest of each order is still uniformly random.
+//
 // All of this is protocol: peers that derive different orders cannot agree.
 package order
 
@@ -36,7 +39,8 @@ type Order struct {
 	draws [][]draw   // per stripe, as many as any walk has needed
 	spare [][]uint64 // cleared sets of peers, left by finished walks
 
-	run, inRuns int // the pieces before inRuns come in runs of this length
+	run, inRuns int      // the pieces before inRuns come in runs of this length
+	leaders     []uint16 // by piece; see Led
 	teams
 	circle
 
@@ -70,6 +74,7 @@ func (o *Order) InRuns(run, pieces int) *Order {
 }
 
 // Round is how many pieces it takes, from the start, for every peer to have been first equally often.
+// Under Led that holds only on average.
 func (o *Order) Round() int { return o.run * o.peers }
 
 // Readers yields (rank, peer) for every peer, from the piece's first reader to
@@ -145,6 +150,8 @@ func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int
 		switch {
 		case next < 0:
 			peer = uint32(team[wrap(uint32(first+rank), uint32(len(team)))])
+		case next == 0 && piece < len(o.leaders):
+			peer = uint32(o.leaders[piece])
 		case next == 0 && piece < o.inRuns: // the round's first stripe deals out its runs
 			peer = o.deck.deal(&o.drawsPast(stripe-stripe%o.run, 0)[0], uint32(piece%o.Round()/o.run))
 		default:

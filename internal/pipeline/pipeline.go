@@ -47,6 +47,9 @@ type Config struct {
 	Scrub         time.Duration // how often to read the whole copy after done; 0 is never
 	// Vacant, if not nil, reports that the output has been taken away. The scrub then repairs nothing.
 	Vacant func() bool
+	// AwaitPeers, if not nil, is called when the vault no longer has the version of a piece. It returns
+	// once wanted ends, as when a peer has sent the piece, or else when it is time to fail for that change.
+	AwaitPeers func(wanted context.Context)
 }
 
 // A Host is the node that a pipeline works for. Its methods may take the node's lock, so

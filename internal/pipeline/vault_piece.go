@@ -97,6 +97,9 @@ func (v *Vault) finish(r *pieceRead) {
 	if err == nil {
 		err = v.check(r, &read)
 	}
+	if errors.Is(err, source.ErrChanged) && v.cfg.AwaitPeers != nil {
+		v.cfg.AwaitPeers(r.request.wanted)
+	}
 	if r.request.wanted.Err() != nil {
 		v.depot.LogPart(r.Reading)
 		v.depot.Abandon(r.Reading) // more may have arrived since it was called off

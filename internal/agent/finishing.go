@@ -1,0 +1,126 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/event"
+	"mete/internal/mesh"
+	"mete/internal/node"
+	"mete/internal/runner"
+)
+
+// An agent drops a sync for a newer version, since that is the quickest way to the newest data. But if versions keep coming
+// faster than a sync, it would never switch. So once one version has been overtaken, it finishes the next before it moves on.
+//
+// It does so only while that sync gains. An agent that is left alone on a version, or that can get some of it neither from
+// the vault nor from its peers, goes to the newest. That is also where the others go once they have finished.
+
+// checkFinishing is how often an agent asks whether the sync that it is finishing still deserves that.
+const checkFinishing = 250 * time.Millisecond
+
+// finishing is what the main loop knows of the sync that is under way.
+type finishing struct {
+	running atomic.Pointer[syncProgress] // nil while that sync has no node
+
+	overtaken atomic.Bool // the last version was not in place when its successor came
+	holds     bool        // a newer version waits for this one
+	held      bool        // one has, since this one was begun
+}
+
+// A syncProgress follows one node.
+type syncProgress struct {
+	node     *node.Node
+	patience time.Duration
+	total    int64 // bytes
+	faulty   int
+	began    time.Time
+	done     time.Time // only the main loop uses it
+
+	mu     sync.Mutex
+	held   int64 // bytes, when last asked
+	gained time.Time
+}
+
+// watch returns a runner.Start that notes each node on the agent's own host. The jobs of kept releases have other hosts.
+func (f *finishing) watch(start runner.Start, host *mesh.Host) runner.Start {
+	return func(cfg node.Config) (*node.Node, func(), error) {
+		if cfg.Host != host {
+			return start(cfg)
+		}
+		p := &syncProgress{patience: cfg.Patience, total: cfg.Job.Layout.Bytes(), faulty: cfg.Job.Faulty, began: time.Now(), gained: time.Now()}
+		cfg.AwaitPeers = func(wanted context.Context) {
+			for f.overtaken.Load() && cfg.Job.Peers > 1 && p.gains() && backoff.Sleep(wanted, checkFinishing) == nil {
+			}
+		}
+		n, stopped, err := start(cfg)
+		if err != nil {
+			return nil, nil, err
+		}
+		p.node = n
+		f.running.Store(p)
+		return n, func() { f.running.Store(nil); stopped() }, nil
+	}
+}
+
+// finishesFirst reports whether a version that is ready to be begun must wait for the sync that is under way, and says so if it must.
+func (a *agent) finishesFirst(s *observation) bool {
+	f := &a.finishing
+	overtakes := a.syncing != nil && a.isSuccessor(s)
+	if f.holds = overtakes && f.overtaken.Load() && (f.held || !a.isInPlace()) && a.worthFinishing(); !f.holds {
+		f.overtaken.Store(overtakes && (f.held || !a.isInPlace()))
+		f.held = false
+		return false
+	}
+	if !f.held {
+		const why = "versions are coming faster than a sync, so the newest waits until the one under way is in place"
+		a.Log.Info(why)
+		a.Report(event.Event{Event: event.Postponed, Reason: why})
+	}
+	f.held = true
+	return true
+}
+
+// isSuccessor reports whether s is simply newer data than that which is being synced. It is not if it takes that data
+// back, or comes with a change of the fleet, which may be urgent.
+func (a *agent) isSuccessor(s *observation) bool {
+	last := a.syncing
+	rollback := s.named.Name != "" && (s.named.Name == last.named.Name || s.named.Time.Before(last.named.Time)) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files)
+	return !rollback && !last.named.withheld && s.sameFleet(last)
+}
+
+// isInPlace reports whether the sync under way has done all that it will to Current.
+func (a *agent) isInPlace() bool {
+	p := a.finishing.running.Load()
+	return p != nil && (a.serving.Load() || a.stalled.Load()) && p.node.Status().Complete
+}
+
+// worthFinishing reports whether the sync under way is getting on. After the switch it still is while neighbours
+// are pulling, so that the fleet moves on together, but for no longer than the sync took.
+func (a *agent) worthFinishing() bool {
+	p := a.finishing.running.Load()
+	if p == nil {
+		return a.atWork.Load() != nil // it is importing what the disk has
+	}
+	if !a.isInPlace() {
+		return p.gains()
+	}
+	if p.done.IsZero() {
+		p.done = time.Now()
+	}
+	return p.node.Status().Needed && time.Since(p.done) < p.done.Sub(p.began)
+}
+
+// gains reports whether the node has all its pieces, or has lately got one and has enough of a fleet to get the rest.
+func (p *syncProgress) gains() bool {
+	status, now := p.node.Status(), time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if status.HeldBytes > p.held {
+		p.held, p.gained = status.HeldBytes, now
+	}
+	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < p.patience && len(status.Suspects) <= p.faulty))
+}
