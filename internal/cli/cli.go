@@ -41,7 +41,7 @@ func Run(root *cobra.Command, args []string) int {
 
 // Run runs a command on this System, and returns the exit status. The end of ctx stops it as SIGTERM would.
 func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int {
-	ctx = context.WithValue(ctx, systemKey{}, s)
+	ctx = withThrottles(context.WithValue(ctx, systemKey{}, s))
 	if s.Stdout != os.Stdout { // SetOut would also move cobra's notices from standard error
 		root.SetOut(s.Stdout)
 	}

@@ -30,7 +30,7 @@ type peerFlags struct {
 	follower         followerFlags
 	out              string
 	listen, proxy    string
-	upload, download byteRate
+	upload, download limitFlag
 	patience         time.Duration
 	nice             int
 	maxReads         int64
@@ -68,8 +68,8 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	// waits, and may never finish. Set it where a late copy is better than a large bill. See journal/vault-client.md.
 	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one version of the data, over all its runs; checks for a new version are not counted (default no ceiling)")
 	p.overdraft.register(f)
-	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB")
-	f.Var(&p.download, "download-limit", "the most to take from peers each second")
+	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB, or a timetable such as '08:00,10MB 19:00,off', in UTC unless a zone follows")
+	f.Var(&p.download, "download-limit", "the most to take from peers and the vault together each second, or a timetable")
 	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
 	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port; for a follower, at that of --join, or any that is free)")
 	p.follower.register(f)
@@ -124,6 +124,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	}
 	p.entered.Do(func() {
 		background.Enter(ctx, p.nice)
+		_, p.meter.Download = p.throttles(ctx)
 		terms.Manifests.Access.Traffic = p.options.Traffic
 		if network := systemOf(ctx).Transport; network != nil {
 			terms.Manifests.Access.Dial = network.DialContext
@@ -159,7 +160,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 // locate fills in the node's place in the network and in the fleet.
 func (p *peerFlags) locate(ctx context.Context, cfg *node.Config) (err error) {
 	cfg.Network.Listen, cfg.Network.Proxy, cfg.Network.Transport = p.listen, p.proxy, systemOf(ctx).Transport
-	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
+	cfg.Network.Upload, cfg.Network.Download = p.throttles(ctx)
 	cfg.Network.Join, cfg.Place, cfg.Advertise = p.follower.join, place.Parse(p.follower.region), p.follower.advertise
 	if m := p.unfiled(); m != nil {
 		cfg.Roster, cfg.Key, cfg.Network.Transport = m.roster, m.key, m.transport

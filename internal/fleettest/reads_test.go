@@ -105,3 +105,21 @@ func TestFrequentReleasesDoNotStarveAnAgent(t *testing.T) {
 		f.Peers.AwaitCurrent(sums[:len(sums)-1]...)
 	})
 }
+
+func TestTheDownloadLimitCoversTheVaultAndPeersTogether(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ peers, perSecond int }{"alone": {1, 10_000}, "in a pair": {2, 10_000}, "slower than any timeout": {1, 100}} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, c.peers, func(f *Fleet) {
+				chunks := 12 + c.perSecond/50
+				f.Vault.Put("f", Chunks(chunks, "f"))
+				began, floor := time.Now(), time.Duration(chunks*ChunkSize/c.perSecond)*time.Second
+				f.Peers.Get("--download-limit", fmt.Sprint(c.perSecond))
+				f.Peers.AwaitDone()
+				if took, read := time.Since(began), f.Vault.TakeBill().Total; took < floor*6/10 || took > 2*floor || c.peers == 1 && read != chunks {
+					f.Errorf("it took %v, where the limit allows %v, and read %d chunks of %d", took, floor, read, chunks)
+				}
+			})
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 	"weak"
 
+	"mete/internal/throttle"
 	"mete/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func TestOnlyTheLatestClosedLinksLinger(t *testing.T) {
 func TestALinkThatIsCutOffDoesNotWaitForTheUploadLimit(t *testing.T) {
 	ends := newEnds(t, 2)
 	a := ends[0]
-	a.host.upload = limiter(1)
+	a.host.network.Upload = throttle.New(throttle.Constant(1))
 	out, _ := connect(t, a, ends[1])
 	queue(out, batchSize/2) // most of a day's worth
 	out.Close()

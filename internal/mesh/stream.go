@@ -25,13 +25,13 @@ type Stream struct {
 func (s Stream) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	if err == nil {
-		err = s.limits.download.wait(s.ctx, n, s.dialed)
+		err = s.limits.network.Download.Wait(s.ctx, n, s.dialed)
 	}
 	return n, err
 }
 
 func (s Stream) Write(b []byte) (int, error) {
-	if err := s.limits.upload.wait(s.ctx, len(b), s.dialed); err != nil {
+	if err := s.limits.network.Upload.Wait(s.ctx, len(b), s.dialed); err != nil {
 		return 0, err
 	}
 	return s.Conn.Write(b)

@@ -9,6 +9,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/source"
+	"mete/internal/throttle"
 )
 
 // A seal is read before its job begins, and may be read again while that runs. This file puts those reads in their job's count.
@@ -17,6 +18,8 @@ import (
 type Meter struct {
 	// Bytes counts what looks have read from the vault, checks included. The node resets it when it reports them.
 	Bytes atomic.Int64
+	// Download is the limit that all reads from the vault keep to.
+	Download *throttle.Throttle
 
 	mu        sync.Mutex
 	node      Account

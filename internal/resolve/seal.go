@@ -133,7 +133,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
 	if m := s.terms.Meter; m != nil && paid.billed() {
-		reader.Bytes = &m.Bytes
+		reader.Bytes, reader.Throttle = &m.Bytes, m.Download
 	}
 	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
 	b, err := fetch(read, kept)

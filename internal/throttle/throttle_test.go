@@ -1,4 +1,4 @@
-package mesh
+package throttle
 
 import (
 	"context"
@@ -14,10 +14,10 @@ import (
 func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		const perSecond = 4096
-		limit, cutOff := limiter(perSecond), func() {}
+		limit, cutOff := New(Constant(perSecond)), func() {}
 		for range 1000 {
 			ctx, cancel := context.WithCancel(t.Context())
-			go limit.wait(ctx, perSecond, false)
+			go limit.Wait(ctx, perSecond, false)
 			synctest.Wait()
 			cutOff()
 			synctest.Wait()
@@ -26,7 +26,9 @@ func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
 		cutOff()
 		synctest.Wait()
 		began := time.Now()
-		must(t, limit.wait(t.Context(), 3*perSecond, false))
+		if err := limit.Wait(t.Context(), 3*perSecond, false); err != nil {
+			t.Fatal(err)
+		}
 		if took := time.Since(began).Round(time.Second); took != 3*time.Second {
 			t.Errorf("three seconds' worth took %v", took)
 		}
@@ -39,11 +41,11 @@ func TestDialedLinksPassCallersWithinTheLimit(t *testing.T) {
 			const perSecond, seconds = 100_000, 100
 			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 			defer cancel()
-			limit := limiter(perSecond)
+			limit := New(Constant(perSecond))
 			var all, own atomic.Int64
 			for link := range 1 + callers {
 				go func() {
-					for limit.wait(ctx, 4000, link == 0) == nil {
+					for limit.Wait(ctx, 4000, link == 0) == nil {
 						if all.Add(4000); link == 0 {
 							own.Add(4000)
 						}
