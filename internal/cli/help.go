@@ -29,7 +29,7 @@ var flagGroups = []struct{ title, flags string }{
 	{"The source", "release seal checksums sha256 marker credentials canonical requester-pays bucket-in-host read-twice"},
 	{"Choosing files", "include exclude files-from files-from-checksums"},
 	{"Faults", "faults beta liars risk rule seed seed-file seed-life patience"},
-	{"The bill", "chunk-size max-reads overdraft overdraft-after"},
+	{"The bill", "chunk-size regional-copy max-reads overdraft overdraft-after"},
 	{"Waiving a guard", "allow trust-mtime trust-cache trust-orders ignore-etags skip-unfit-seal skip-weak-checksums skip-unusable-keys accept-coarse-seal hash-was-wrong"},
 	{"The process", "timeout linger detach nice"},
 	{"Reports", "json metrics log-format verbose"},

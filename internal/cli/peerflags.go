@@ -37,6 +37,7 @@ type peerFlags struct {
 	overdraft        overdraftFlags
 	policy           depot.Policy
 	rehash           bool
+	regionalCopy     bool
 	scrub            time.Duration
 
 	member  *member // if not nil, it stands for --fleet and --key
@@ -68,6 +69,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	// waits, and may never finish. Set it where a late copy is better than a large bill. See journal/vault-client.md.
 	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one version of the data, over all its runs; checks for a new version are not counted (default no ceiling)")
 	p.overdraft.register(f)
+	registerRegionalCopy(f, &p.regionalCopy)
 	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB, or a timetable such as '08:00,10MB 19:00,off', in UTC unless a zone follows")
 	f.Var(&p.download, "download-limit", "the most to take from peers and the vault together each second, or a timetable")
 	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
@@ -77,6 +79,14 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
 	p.screenFlags.register(f)
 }
+
+func registerRegionalCopy(f *pflag.FlagSet, value *bool) {
+	// Cut a night from 3.2 floors to 1.1 where two regions were joined at a fifth of one link. Off, since each such region pays for a whole copy.
+	// Turn it on where the way between regions is thinner or dearer than the way to the vault. See journal/regional-copies.md.
+	f.BoolVar(value, "regional-copy", false, "have this node's region read a whole copy from the vault, and take none from other regions; give it to all the region's nodes")
+}
+
+var errRegionalSeats = usagef("--regional-copy needs a roster that gives each member's region; with --members, give each region its own --secret")
 
 // A member is a place in a fleet that comes from no file.
 type member struct {
@@ -104,6 +114,8 @@ func (p *peerFlags) check() error {
 		return usagef("--listen needs --fleet and --key; with no fleet, no port is opened")
 	case p.patience < 0 || p.scrub < 0 || p.maxReads < 0:
 		return usagef("--patience, --scrub and --max-reads cannot be negative")
+	case p.regionalCopy && p.members != 0:
+		return errRegionalSeats
 	case p.nice < 0 || p.nice > 19:
 		return usagef("--nice must be from 0 to 19")
 	}
@@ -133,7 +145,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Began: time.Now()}
 	cfg.Overdraft, cfg.OverdraftAfter = int64(p.overdraft.chunks), p.overdraft.after
 	cfg.Rehash, cfg.Scrub, terms.MaxReads = p.rehash, p.scrub, p.maxReads
-	terms.Meter = &p.meter
+	terms.Meter, cfg.RegionalCopy = &p.meter, p.regionalCopy
 	cfg.Policy.Host, cfg.Policy.Mirror = source.Host(rawURL), p.options.Canonical != ""
 	if err = p.locate(ctx, &cfg); err != nil {
 		return cfg, terms, err

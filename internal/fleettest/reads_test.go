@@ -2,6 +2,7 @@ package fleettest
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -118,6 +119,57 @@ func TestTheDownloadLimitCoversTheVaultAndPeersTogether(t *testing.T) {
 				f.Peers.AwaitDone()
 				if took, read := time.Since(began), f.Vault.TakeBill().Total; took < floor*6/10 || took > 2*floor || c.peers == 1 && read != chunks {
 					f.Errorf("it took %v, where the limit allows %v, and read %d chunks of %d", took, floor, read, chunks)
+				}
+			})
+		})
+	}
+}
+
+func TestRegionalCopies(t *testing.T) {
+	t.Parallel()
+	const chunks = 360
+	for name, c := range map[string]struct {
+		buying  int // of the three regions
+		trouble func(f *Fleet, region0, others Peers)
+		copies  float64 // the most that may be read
+		seconds int
+	}{
+		"in every region": {buying: 3, copies: 3, seconds: 5},
+		"in one region":   {buying: 1, copies: 1.7, seconds: 5},
+		"with no way between regions": {buying: 3, copies: 3, seconds: 25, trouble: func(f *Fleet, region0, others Peers) {
+			f.Net.Partition(region0.Names(), others.Names())
+		}},
+		"with no way to the vault": {buying: 3, copies: 2, seconds: 60, trouble: func(f *Fleet, region0, _ Peers) {
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+				if reader, _, _ := r.BasicAuth(); r.Header.Get("Range") != "" && slices.Contains(region0.Names(), reader) {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					vault.ServeHTTP(w, r)
+				}
+			})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 9, func(f *Fleet) {
+				f.Vault.Put("f", Chunks(chunks, "f"))
+				var regions [3]Peers
+				for n, p := range f.Peers {
+					regions[n%3] = append(regions[n%3], p)
+				}
+				if c.trouble != nil {
+					c.trouble(f, regions[0], slices.Concat(regions[1], regions[2]))
+				}
+				began := time.Now()
+				for n, peers := range regions {
+					peers.Get("--linger", "5m", fmt.Sprint("--regional-copy=", n < c.buying))
+				}
+				f.Peers.AwaitDone()
+				bill, local := f.Vault.TakeBill(), 0
+				for _, p := range regions[0] {
+					local += bill.ByReader[p.Name]
+				}
+				if took := time.Since(began); float64(bill.Total) > c.copies*chunks || local != chunks && local != 0 || c.trouble == nil && local == 0 || took.Seconds() > float64(c.seconds) {
+					f.Errorf("in %v the fleet read %d chunks, and the first region %d, of %d", took, bill.Total, local, chunks)
 				}
 			})
 		})

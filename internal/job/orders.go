@@ -2,7 +2,6 @@ package job
 
 import (
 	"math/bits"
-	"slices"
 	"strconv"
 
 	"mete/internal/order"
@@ -30,15 +29,28 @@ func (j *Job) ReaderOrders() *order.Order {
 
 // KeepsReaders reports whether the first readers of the data follow from the names of members and files, and so stay much the same
 // from one job to the next. Where a vote may settle a piece, liars must not know its readers beforehand.
-func (j *Job) KeepsReaders() bool { return j.Rule == Crash || j.Rule == Seal || j.Rule.Signed() && j.Liars == 0 }
+func (j *Job) KeepsReaders() bool {
+	return j.Rule == Crash || j.Rule == Seal || j.Rule.Signed() && j.Liars == 0
+}
 
 // dealByName returns the first reader of each piece, but for those of a seal's table.
 func (j *Job) dealByName() []uint16 {
-	members := slices.Clip(j.Members)
-	for n := len(members); n < j.Peers; n++ {
-		members = append(members, strconv.Itoa(n))
+	everyone := make([]int, j.Peers)
+	for peer := range everyone {
+		everyone[peer] = peer
 	}
-	return order.ByName(members, j.spans(), j.runLength())
+	return j.FirstReadersAmong(everyone, nil)
+}
+
+// FirstReadersAmong deals to some members the pieces of the data that are not taken. It returns an index into those for each piece.
+func (j *Job) FirstReadersAmong(members []int, taken func(piece int) bool) []uint16 {
+	names := make([]string, len(members))
+	for n, peer := range members {
+		if names[n] = strconv.Itoa(peer); peer < len(j.Members) {
+			names[n] = j.Members[peer]
+		}
+	}
+	return order.ByName(names, j.spans(), j.runLength(), taken)
 }
 
 // spans lists the packs and the larger files of the data.

@@ -34,33 +34,44 @@ type run struct {
 }
 
 // ByName returns the first reader of each piece of the spans, in order. Runs of so many neighbouring pieces mostly get the same.
+// Pieces that are taken, unless that is nil, are passed over, and their readers mean nothing.
 //
 // A long file is dealt in blocks, of which every member gets an equal part. So the fleet works through the file from its
 // start, and shares the reads if only that file has changed. What is left over of all blocks and files is dealt last.
-func ByName(members []string, spans []Span, runLength int) []uint16 {
+func ByName(members []string, spans []Span, runLength int, taken func(piece int) bool) []uint16 {
+	if taken == nil {
+		taken = func(int) bool { return false }
+	}
 	pieces := 0
 	for _, s := range spans {
 		pieces += s.Pieces
 	}
 	k := len(members)
-	d := dealer{ring: newRing(members), readers: make([]uint16, pieces), load: make([]int32, k)}
+	d := dealer{ring: newRing(members), readers: make([]uint16, pieces), load: make([]int32, k), taken: taken}
 	block := runLength << bits.Len(uint(leastRounds*k-1))
 	var left []run
-	start, each := 0, 0
+	start, each, all := 0, 0, 0
 	for _, s := range spans {
 		for from := 0; from < s.Pieces; from += block {
 			to, before := min(from+block, s.Pieces), len(left)
 			for at := from; at < to; at += runLength {
 				left = append(left, run{point(xxh3.HashString(s.Name), uint64(at)), int32(start + at), int32(start + min(at+runLength, to))})
 			}
-			if rounds := (to - from) / (k * runLength); rounds > 0 {
+			free := 0
+			for piece := start + from; piece < start+to; piece++ {
+				if !taken(piece) {
+					free++
+				}
+			}
+			all += free
+			if rounds := free / (k * runLength); rounds > 0 {
 				each += rounds * runLength
 				left = left[:before+len(d.deal(left[before:], each))]
 			}
 		}
 		start += s.Pieces
 	}
-	d.deal(d.deal(left, pieces/k), (pieces+k-1)/k)
+	d.deal(d.deal(left, all/k), (all+k-1)/k)
 	return d.readers
 }
 
@@ -75,6 +86,7 @@ type dealer struct {
 	ring
 	readers []uint16 // by piece
 	load    []int32  // by member
+	taken   func(piece int) bool
 }
 
 // patientChoices bounds a run's points. After so many it tries each member in turn, so that dealing ends even if names were made to collide.
@@ -94,7 +106,12 @@ func (d *dealer) deal(runs []run, most int) []run {
 			if choice >= patientChoices {
 				member = uint16(choice % uint64(len(d.load)))
 			}
-			for ; r.first < r.next && int(d.load[member]) < most; r.first++ {
+			for ; r.first < r.next; r.first++ {
+				if d.taken(int(r.first)) {
+					continue
+				} else if int(d.load[member]) >= most {
+					break
+				}
 				d.readers[r.first] = member
 				d.load[member]++
 				room--

@@ -44,7 +44,7 @@ func TestNoMemberIsFirstForMoreThanItsPart(t *testing.T) {
 		if trial == 1 {
 			members, spans = []string{"twin", "twin", "other"}, files(7, 1)
 		}
-		k, readers := len(members), ByName(members, spans, run)
+		k, readers := len(members), ByName(members, spans, run, nil)
 		if most := mostOf(readers, k); most > (len(readers)+k-1)/k {
 			t.Fatalf("trial %d: one of %d members is first for %d of %d pieces", trial, k, most, len(readers))
 		}
@@ -64,9 +64,9 @@ func TestASmallChangeMovesFewReaders(t *testing.T) {
 		byFile, byMember          float64 // the most that may move
 	}{{20, 4, 160, 1, 0.05, 0.2}, {48, 40, 40, 1, 0.05, 0.15}, {100, 3200, 1, 1, 0.05, 0.08}, {800, 1, 40000, 1, 0.03, 0.02}, {12, 3, 4000, 16, 0.05, 0.25}} {
 		members, spans := numbered("node", c.peers), files(c.files, c.pieces)
-		before := ByName(members, spans, c.run)
+		before := ByName(members, spans, c.run, nil)
 		moved := func(others []string, added []Span, addedPieces int) (part float64) {
-			for piece, peer := range ByName(others, append(added, spans...), c.run)[addedPieces:] {
+			for piece, peer := range ByName(others, append(added, spans...), c.run, nil)[addedPieces:] {
 				if others[peer] != members[before[piece]] {
 					part += 1 / float64(len(before))
 				}
@@ -84,7 +84,7 @@ func TestASmallChangeMovesFewReaders(t *testing.T) {
 func TestALongFileIsSharedEvenlyFromItsStartAndInRuns(t *testing.T) {
 	t.Parallel()
 	const peers, run, pieces = 12, 8, 12 * 8 * 100
-	readers := ByName(numbered("node", peers), files(3, pieces), run)[pieces : 2*pieces]
+	readers := ByName(numbered("node", peers), files(3, pieces), run, nil)[pieces : 2*pieces]
 	for end := pieces / 10; end <= pieces; end += pieces / 10 {
 		if most := mostOf(readers[:end], peers); most > end/peers*5/4+2*run {
 			t.Errorf("one member is first for %d of the file's first %d pieces", most, end)
@@ -97,7 +97,7 @@ func TestALongFileIsSharedEvenlyFromItsStartAndInRuns(t *testing.T) {
 
 func TestNamesAlwaysGiveTheSameReaders(t *testing.T) {
 	t.Parallel()
-	if got := fmt.Sprint(ByName(numbered("node", 5), []Span{{"a", 13}, {"b", 1}, {"c", 3}}, 2)); got != "[4 4 4 4 1 1 0 2 3 3 2 2 0 0 3 3 1]" {
+	if got := fmt.Sprint(ByName(numbered("node", 5), []Span{{"a", 13}, {"b", 1}, {"c", 3}}, 2, nil)); got != "[4 4 4 4 1 1 0 2 3 3 2 2 0 0 3 3 1]" {
 		t.Errorf("the readers are %s; peers of one protocol must agree on them", got)
 	}
 }

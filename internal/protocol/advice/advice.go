@@ -9,6 +9,7 @@
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
 //	delegate.go  which reads a slow member leaves to its neighbours
+//	region.go    who reads, where a region buys its own copy
 //	turns.go     under the checksum rule: whose claims to go by
 //	passes.go    and who reads again after a lie
 package advice
@@ -88,6 +89,7 @@ type Config struct {
 	Account  Account
 	Swarm    Swarm
 	Gossip   Gossip
+	Region   []int         // the members that read a copy for this peer's region, if they do
 	Patience time.Duration // how long another peer may lag before it is suspected
 }
 
@@ -102,6 +104,7 @@ type Advisor struct {
 	suspects
 	passes
 	delegation
+	region
 
 	queue    []duty        // as of the last survey, most urgent first
 	stale    bool          // guesses or holdings have changed since
@@ -142,6 +145,7 @@ func New(cfg Config) *Advisor {
 	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
 	a.shed, a.adopted, a.dissenters = bitset.New(n), bitset.New(n), bitset.New(a.job.Peers)
+	a.initRegion()
 	a.forGuesses = cfg.Account.Credit() * 5 / 4
 	return a
 }
@@ -225,7 +229,7 @@ func (a *Advisor) PieceRead(i int) {
 		a.Gossip.Claim(i)
 	}
 	// One reader sends a piece to the other regions: the first that seems alive, or one with news.
-	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil || a.Leads(i) {
+	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil && a.local == nil || a.Leads(i) {
 		a.Swarm.Export(i)
 	}
 	a.read()

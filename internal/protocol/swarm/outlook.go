@@ -16,6 +16,7 @@ func (s *Swarm) measureHunger(elapsed time.Duration) {
 	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
 		s.starved += elapsed
+		s.reviewRegional()
 	} else {
 		s.starved /= 2
 	}
@@ -116,6 +117,9 @@ func (s *Swarm) Seen() bitset.Set {
 func (s *Swarm) Offered(i int) (bySome, byAll bool) {
 	chosen, offering := 0, 0
 	for _, l := range s.links {
+		if s.shuns(l) {
+			continue
+		}
 		bySome = bySome || l.have.Has(i) && s.reliable(l)
 		if l.dialed && l.briefed && (!l.remote() || l.stream.widened) {
 			if chosen++; l.have.Has(i) {

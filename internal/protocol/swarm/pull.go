@@ -114,7 +114,7 @@ func (s *Swarm) unbar(l *link) {
 // pull fills a link's window.
 func (s *Swarm) pull(l *link) {
 	f, size := &l.stream, s.job.Layout.PieceSize()
-	if s.view.Complete() || l.closed || s.muted(l) || f.doubted() {
+	if s.view.Complete() || l.closed || s.muted(l) || s.shuns(l) || f.doubted() {
 		f.dry = true
 		return
 	}
