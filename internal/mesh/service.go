@@ -11,7 +11,11 @@ func (r Remote) Detach() { r.detach() }
 func (h *Host) Withdraw() { _ = h.stay(nil) } // it can only close the port
 
 // AwaitUpload returns once n more bytes may be sent under the operator's limit, or ctx has ended.
-func (h *Host) AwaitUpload(ctx context.Context, n int) error { return h.network.Upload.Wait(ctx, n, false) }
+func (h *Host) AwaitUpload(ctx context.Context, n int) error {
+	return h.network.Upload.Wait(ctx, n, false)
+}
 
 // AwaitDownload is AwaitUpload for bytes that are received in a call which this node has made.
-func (h *Host) AwaitDownload(ctx context.Context, n int) error { return h.network.Download.Wait(ctx, n, true) }
+func (h *Host) AwaitDownload(ctx context.Context, n int) error {
+	return h.network.Download.Wait(ctx, n, true)
+}
