@@ -4,6 +4,7 @@
 //
 //	advice.go    the events, and how long this peer has stalled
 //	survey.go    which pieces fall to this peer
+//	horizon.go   how far ahead that looks
 //	read.go      when to read them
 //	schedule.go  spreading those reads over the job
 //	pace.go      how fast the fleet goes
@@ -114,8 +115,9 @@ type Advisor struct {
 	updated  time.Duration
 	draft    []duty // what the survey under way has found
 	left     int    // and how many pieces it has yet to look at
-	judged   int64  // the work that Changed has done since the last tick
-	released int    // private pieces, as of that tick
+	horizon
+	judged   int64 // the work that Changed has done since the last tick
+	released int   // private pieces, as of that tick
 
 	dissenters bitset.Set // see findDissenters
 	forGuesses int64      // see savesForPasses
