@@ -17,10 +17,22 @@ func (l *Leaver) AwaitsAfterOneRefusal() bool {
 
 // MissedOnceDown returns whom the other partners would be asked to stay for, if one that has finished had just gone down.
 func (l *Leaver) MissedOnceDown(peer int) (named []int) {
-	down := l.byPeer[peer]
-	down.reach, down.proof = refusing, witnessed
+	return l.missedWhen(peer, refusing)
+}
+
+// MissedWhileCalling is the same for a partner that this peer has only just begun to call.
+func (l *Leaver) MissedWhileCalling(peer int) (named []int) { return l.missedWhen(peer, untried) }
+
+func (l *Leaver) missedWhen(peer int, r reach) (named []int) {
 	for _, p := range l.partners {
-		named = append(named, l.missedFor(p)...)
+		p.reach = connected
+	}
+	down := l.byPeer[peer]
+	down.reach, down.proof = r, witnessed
+	for _, p := range l.partners {
+		if p != down {
+			named = append(named, l.missedFor(p)...)
+		}
 	}
 	return named
 }

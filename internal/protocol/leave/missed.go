@@ -6,12 +6,14 @@ import "mete/internal/wire"
 // straggler can tell. It could itself fail or be convicted meanwhile, so it has a few other partners stay as long as it does.
 
 // missedFor returns the members that this peer asks a partner to stay for. For each it asks as many as may lie, and at least one.
+// The partner may leave on the message that carries this list. So a member whose first call has no outcome yet counts as
+// missed, and is not counted on to stay. Only a partner that cannot reach that member either acts on the request.
 func (l *Leaver) missedFor(p *partner) (members []int) {
 	if !l.waits() || l.rerun { // partners may have left on an earlier run's word
 		return nil
 	}
 	for _, missed := range l.partners {
-		if !l.ring.arePartners(l.State.Self, missed.peer) || missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
+		if !l.ring.arePartners(l.State.Self, missed.peer) || missed.reach == connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
 			continue
 		}
 		if l.isCalling(missed) { // only this peer's call has broken, and it will hear the news on its own
@@ -25,7 +27,7 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 			case !l.ring.arePartners(missed.peer, other.peer):
 			case other.reach > connected && !other.told:
 				down++
-			case other.peer < p.peer:
+			case other.peer < p.peer && (other.reach == connected || other.told):
 				ahead++
 			}
 		}

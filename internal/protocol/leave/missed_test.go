@@ -30,3 +30,15 @@ func TestNobodyIsAskedToStayForAMemberThatIsExcused(t *testing.T) {
 		t.Error("others are asked to stay for a member that this peer gives up itself")
 	}
 }
+
+// A straggler can finish, and let the others go, before its first call to a member that is down has failed.
+func TestOthersAreAskedToStayForAPartnerThatHasYetToAnswer(t *testing.T) {
+	t.Parallel()
+	l, down := leaverOfALargeFleet(false), 1
+	for !l.IsPartner(down) {
+		down++
+	}
+	if named := l.MissedWhileCalling(down); !slices.Contains(named, down) {
+		t.Errorf("others are asked to stay for %v, and not for member %d", named, down)
+	}
+}
