@@ -14,6 +14,7 @@ type lightDisk struct {
 	*process
 	wrong     map[int][]byte
 	vaultFree time.Duration // when the reads so far will have ended
+	parallel  int           // see stream
 }
 
 func (d *lightDisk) piece(i int) []byte {
@@ -60,8 +61,15 @@ func (d *lightDisk) read(i int) {
 		d.checkSpent(at.FirstChunk+chunk, false)
 	}
 	d.host.Reads, d.host.Requests = d.host.Reads+int64(at.Chunks), d.host.Requests+1
-	d.vaultFree = max(d.vaultFree, w.now+w.cfg.VaultLag) + time.Duration(float64(at.Chunks)/w.cfg.VaultRate*float64(time.Second))
-	d.after(d.vaultFree-w.now, func() { d.step(step.PieceRead{Piece: i, Root: w.roots[i], Data: w.Piece(i)}) })
+	if began := w.now; w.cfg.Queues {
+		d.after(w.cfg.VaultLag, func() { d.stream(i, at.Chunks, began) })
+		return
+	}
+	d.vaultFree = max(d.vaultFree, w.now+w.cfg.VaultLag) + time.Duration(float64(at.Chunks)/w.vaultRate(d.host)*float64(time.Second))
+	d.after(d.vaultFree-w.now, func() {
+		d.arrivals += int64(at.Chunks)
+		d.step(step.PieceRead{Piece: i, Root: w.roots[i], Data: w.Piece(i)})
+	})
 }
 
 func (d *lightDisk) answer(e step.Event) { d.onDisk(func() { d.step(e) }) }
