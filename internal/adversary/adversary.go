@@ -59,7 +59,7 @@ var attacks = []attack{
 	{"wrong-shape", "serves pieces under the wrong index, too short or too long", wrongShape},
 	{"other-job", "passes off claims and farewells that were signed for another job", otherJob},
 	{"alter-relay", "alters the notes that it passes on, and opens what nobody signed", alterRelay},
-	{"feign-thin", "says that its uplink is thin, and by turns swamped", feignThin},
+	{"feign-thin", "says that its links are slow, and hands out reads", feignThin},
 	{"feign-ample", "says that it is far ahead with uplink to spare", feignAmple},
 	{"wild-clock", "dates its pulses decades apart", wildClock},
 

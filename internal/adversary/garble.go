@@ -117,11 +117,11 @@ func alterRelay(l *liar) {
 
 // The rest misstate the liar's own links, progress and clock.
 
-// feignThin has every neighbour carry pieces abroad for it.
+// feignThin has every neighbour carry pieces abroad for it, and read for it.
 func feignThin(l *liar) {
 	l.oblige(l.part(l.self))
-	l.onPulse = append(l.onPulse, func(c *Link, m *wire.Heartbeat) {
-		m.Thin, m.Swamped = true, (c.peer+int(l.now/(10*time.Second)))%3 != 0
+	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) {
+		m.Thin, m.Speeds = true, wire.Speeds{Down: 1, Up: 1, Relays: true}
 	})
 	l.each(&l.swarm, time.Second, func(c *Link) {
 		for range min(l.pieces, 16) {
@@ -129,12 +129,15 @@ func feignThin(l *liar) {
 				c.offer(true, i, i+1)
 			}
 		}
+		c.send(&wire.Delegate{Pieces: []int{l.rand.IntN(l.pieces)}, Due: 1 << 30})
 	})
 }
 
-// feignAmple gives a receipt for each fresh piece, and takes it nowhere.
+// feignAmple claims a great speed. It gives a receipt for each fresh piece and takes it nowhere, and does none of the reads that it is handed.
 func feignAmple(l *liar) {
-	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) { m.Ample, m.Held = true, 1<<30 })
+	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) {
+		m.Held, m.Speeds = 1<<30, wire.Speeds{Down: 1 << 40, Up: 1 << 40, Due: 1, Faster: []wire.Speed{{Peer: l.rand.IntN(l.job.Peers), Rate: 1 << 40}}}
+	})
 	on(&l.swarm, func(c *Link, m *wire.Have) {
 		if m.Fresh {
 			c.send(&wire.Have{Runs: m.Runs})

@@ -201,7 +201,7 @@ func (r *Rogue) introduce(now time.Duration, l *rogueLink, m *wire.Peers) {
 func (r *Rogue) pulse(now time.Duration, l *rogueLink) {
 	m := &wire.Heartbeat{Clock: now.Microseconds(), Ages: make([]byte, r.Job.Peers)}
 	if l.pulsed = now; r.Tactic != Hide {
-		m.Held, m.Finished, m.Ample = r.Job.Layout.Pieces(), true, true
+		m.Held, m.Finished, m.Speeds = r.Job.Layout.Pieces(), true, wire.Speeds{Down: 1 << 40, Up: 1 << 40, Due: 1}
 	}
 	r.out.Send(l.Link, m)
 }

@@ -185,8 +185,10 @@ func (n *lane) write() error {
 		w.begin(piece)
 		for w.offset < w.piece.size {
 			size := int(n.socket.burst.Load())
+			slice, wait := n.link.mesh.uplink.book(min(size, w.piece.size-w.offset), piece.yields, false)
+			time.Sleep(wait)
 			batch := getBatch(size)
-			*batch = w.appendSlice(*batch, min(size, w.piece.size-w.offset), size)
+			*batch = w.appendSlice(*batch, slice, size)
 			if err := n.socket.send(n.secure, batch, size); err != nil {
 				return err
 			}

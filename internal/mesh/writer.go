@@ -3,6 +3,7 @@ package mesh
 import (
 	"encoding/binary"
 	"io"
+	"time"
 
 	"mete/internal/wire"
 )
@@ -22,6 +23,9 @@ type writer struct {
 	lost   bool        // the disk failed on one of its slices
 
 	delta *io.SectionReader // is sent in place of the piece, if not nil
+
+	booked int       // bytes that the pacer has allowed
+	turn   time.Time // from then
 
 	sent      int64 // bytes, in all parts
 	encrypted bool  // the batch has been, and so takes no more
@@ -62,7 +66,7 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 				return out, closed
 			}
 			w.begin(piece)
-		} else if w.inParts() {
+		} else if w.inParts() || w.offset == 0 {
 			if out, ready, closed = w.link.between(out, size); !ready || closed {
 				return out, closed
 			}
@@ -72,6 +76,9 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 			if n = int(min(int64(n), allowed-w.sent)); n <= 0 {
 				break
 			}
+		}
+		if n = w.paced(n); n == 0 {
+			break
 		}
 		out = w.appendSlice(out, n, size)
 	}

@@ -48,9 +48,13 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 				l.Send(e.Message)
 			}
 		case step.Serve:
-			if l := on(e.Link); l != nil {
+			if l := on(e.Link); l != nil && e.Yields {
+				l.ServeYielding(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
+			} else if l != nil {
 				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
 			}
+		case step.Pace:
+			n.mesh.SetPace(e)
 		case step.Window:
 			if l := on(e.Link); l != nil {
 				l.SetWindow(e.Bytes)

@@ -12,6 +12,6 @@ var inHaste = []mutant{
 		"sim.TestALongPatienceIsWaitedOutThoughAPortRefuses", "that is more than"},
 	{"a liar may spend all of a neighbour's credit", "protocol/advice/delegate.go", "a.job.Share()/4", "a.job.Share()",
 		"protocol.TestALiarCanDelegateOnlyAQuarterOfAShare", "shares more"},
-	{"a slow member keeps all its reads", "protocol/swarm/swarm.go", "\ts.delegate()\n", "",
+	{"a slow member keeps all its reads", "protocol/swarm/swarm.go", "\ts.delegate(elapsed)\n", "",
 		"sim.TestSlowMembersDoNotHoldUpFastOnes", "that is more than"},
 }

@@ -44,7 +44,7 @@ func TestALiarCanDelegateOnlyAQuarterOfAShare(t *testing.T) {
 		l := r.connect(1, false, false)
 		r.wait(1500 * time.Millisecond)
 		for i := range delegated {
-			r.say(l, &wire.Delegate{Pieces: []int{i}})
+			r.say(l, &wire.Delegate{Pieces: []int{i}, Due: 1 << 30})
 		}
 		r.wait(400 * time.Millisecond)
 		return float64(r.peer.Status().Reads) / r.Job.Share()

@@ -16,6 +16,9 @@ const (
 
 // early reports whether a read should wait, as this peer is ahead of its schedule and its downlink has other work.
 func (a *Advisor) early(piece int) bool {
+	if a.held && a.stall == 0 {
+		return true
+	}
 	if a.job.Peers > pacedFleet || a.job.Rule == job.Quorum || a.stall > 0 || piece == a.lastBegun+1 && piece%longestRun != 0 {
 		return false
 	}

@@ -3,7 +3,9 @@
 //
 //	flow.go      the window of each link
 //	downlink.go  narrowing them all, when together they flood the way in
-//	uplink.go    serving less, when the way out holds up this peer's own requests
+//	queues.go    how long this peer's own queues are, and when to limit either direction
+//	gauge.go     what one direction carries
+//	pacer.go     carrying out the limit on the uplink
 package flow
 
 import (
@@ -50,20 +52,24 @@ func (m *Meter) Tick(elapsed time.Duration) {
 type Path struct {
 	Dialed, SameZone, Far bool
 
-	Rate      float64       // bytes a second that come by it
-	RoundTrip time.Duration // with empty queues
-	Echo      time.Duration // the last round trip, queues included
-	In, Out   time.Duration // how long the last heartbeat each way was queued
-	MeanOut   time.Duration
-	Overdue   time.Duration // by how much the next heartbeat is
+	Rate       float64       // bytes a second that come by it
+	RoundTrip  time.Duration // with empty queues
+	Echo       time.Duration // the last round trip, queues included
+	In, Out    time.Duration // how long the last heartbeat each way was queued
+	MeanOut    time.Duration
+	TheirQueue time.Duration // that the other end says all its messages wait on their way in
+	Age        time.Duration // of the last heartbeat
+	Overdue    time.Duration // by how much the next heartbeat is
 }
 
 // A Controller is one peer's flow control. Its user adds to In and Out, and
-// calls WatchDownlink, Measure and LimitUplink at each tick, in that order.
+// calls WatchDownlink, Measure and Steer at each tick, in that order.
 type Controller struct {
-	In, Out Meter   // all that comes, from the vault too; and the pieces served
-	Peak    float64 // the best rate at which pieces like the latest could come, so it falls when recipes run out
-	Spared  Meter   // the part of In that recipes kept off the wire
+	Down, Up Gauge // the bytes on the wire, each way
+
+	In     Meter   // all that comes, from the vault too
+	Peak   float64 // the best rate at which pieces like the latest could come, so it falls when recipes run out
+	Spared Meter   // the part of In that recipes kept off the wire
 
 	inPeak   float64 // of In.Rate, fading
 	wirePeak float64 // likewise, without what was spared: what the links are known to carry
@@ -75,12 +81,14 @@ type Controller struct {
 	now       time.Duration
 	measured  time.Duration // the last tick
 	downlink  downlink
-	uplink    uplink
+	queues    queues
+	pace      step.Pace
 }
 
 // New returns a Controller that has seen no queue.
 func New(pieceSize int, liars bool) *Controller {
-	return &Controller{pieceSize: pieceSize, liars: liars, downlink: downlink{scale: 1}, uplink: uplink{cut: -memory}}
+	gauge := Gauge{enough: min(16*int64(pieceSize), 2*usualLinks*queuedPerLink)}
+	return &Controller{pieceSize: pieceSize, liars: liars, downlink: downlink{scale: 1}, Down: gauge, Up: gauge}
 }
 
 // SetTime comes before each event.
@@ -90,7 +98,6 @@ func (c *Controller) SetTime(now time.Duration) { c.now = now }
 func (c *Controller) Measure(elapsed time.Duration) {
 	c.pulled, c.measured = 0, c.now
 	c.In.Tick(elapsed)
-	c.Out.Tick(elapsed)
 	c.Spared.Tick(elapsed)
 	fade := 1 - min(elapsed.Seconds(), 1)/memory.Seconds()
 	wire := c.In.Rate - c.Spared.Rate
@@ -104,6 +111,7 @@ func (c *Controller) Measure(elapsed time.Duration) {
 // proves a rate at once. Bytes from the vault prove nothing so soon, as a long read is counted only when it ends.
 func (c *Controller) Pulled(bytes, spared int) {
 	c.In.Pending += bytes
+	c.Down.Passed(max(bytes-spared, 0))
 	c.pulled += max(bytes-spared, 0)
 	if rate := float64(c.pulled) / max(c.now-c.measured, step.TickEvery).Seconds(); rate > max(fastRate, c.wirePeak) && c.pulled > 2*c.pieceSize {
 		c.wirePeak, c.inPeak, c.Peak = rate, max(c.inPeak, rate), max(c.Peak, rate)
@@ -124,8 +132,15 @@ func (c *Controller) Window(p Path, weight float64, links int) int {
 	if p.Far {
 		margin = farMargin
 	}
-	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.MeanOut, c.uplink.backlog) + 10*time.Millisecond
-	return c.bearable(int(min(p.Rate*trip.Seconds(), maxWindow))+int(c.queued()*weight), links)
+	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.MeanOut, c.queues.backlog) + 10*time.Millisecond
+	queued := c.queued() * weight
+	if room := c.queues.room; room > 0 {
+		queued = min(queued, max(room/usualLinks, min(room/2, leastWindow)))
+		if c.pieceSize <= wire.LongPiece {
+			queued = max(queued, float64(c.pieceSize))
+		}
+	}
+	return c.bearable(int(min(p.Rate*trip.Seconds(), maxWindow))+int(queued), links)
 }
 
 // Ahead is how much more to ask of a link whose pieces have each been so much shorter on the wire.

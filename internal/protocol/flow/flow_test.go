@@ -17,10 +17,11 @@ func play(c *Controller, p Path, d time.Duration) {
 	for range d / step.TickEvery {
 		c.SetTime(c.now + step.TickEvery)
 		c.In.Pending += int(rate * step.TickEvery.Seconds())
-		c.Served(int(rate / 10 * step.TickEvery.Seconds()))
+		c.Down.Passed(int(rate * step.TickEvery.Seconds()))
+		c.Up.Passed(int(rate / 10 * step.TickEvery.Seconds()))
 		c.WatchDownlink(step.TickEvery, paths)
 		c.Measure(step.TickEvery)
-		c.LimitUplink(step.TickEvery, paths, false, false)
+		c.Steer(step.TickEvery, paths, Need{Fetching: true})
 	}
 }
 
@@ -40,8 +41,8 @@ func TestAQueueOnTheWayInNarrowsTheWindowsUntilItEnds(t *testing.T) {
 	play(c, Path{}, 10*time.Second)
 	wide := c.Window(Path{}, 1, usualLinks)
 	play(c, Path{In: 3 * time.Second}, 3*time.Second)
-	if w := c.Window(Path{}, 1, usualLinks); w > wide/4 || !c.Crowded() || c.Limit() > 0 {
-		t.Errorf("the window went from %d to %d, and the uplink's limit is %.0f", wide, w, c.Limit())
+	if w := c.Window(Path{}, 1, usualLinks); w > wide/4 || !c.Crowded() || c.Pace().Rate > 0 {
+		t.Errorf("the window went from %d to %d, and the uplink's limit is %.0f", wide, w, c.Pace().Rate)
 	}
 	play(c, Path{}, 5*time.Second)
 	if w := c.Window(Path{}, 1, usualLinks); w < wide {
@@ -51,17 +52,17 @@ func TestAQueueOnTheWayInNarrowsTheWindowsUntilItEnds(t *testing.T) {
 
 func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
 	c := New(1000, false)
-	play(c, Path{Out: 600 * time.Millisecond, In: 600 * time.Millisecond}, 10*time.Second)
-	if c.Limit() > 0 {
+	play(c, Path{Out: 600 * time.Millisecond, In: 600 * time.Millisecond, TheirQueue: 600 * time.Millisecond}, 10*time.Second)
+	if c.Pace().Rate > 0 {
 		t.Fatal("equal queues both ways were put down to the uplink")
 	}
 	play(c, Path{Out: 600 * time.Millisecond}, time.Second)
-	if c.Limit() == 0 || c.Limit() > c.Out.Rate/2 || c.MayServe() || !c.Thin() {
-		t.Fatalf("the limit is %.0f, where %.0f filled the queue", c.Limit(), c.Out.Rate)
+	if c.Pace().Rate == 0 || c.Pace().Rate > 0.9*c.Up.Rate || !c.Pace().Strict || !c.Narrow() {
+		t.Fatalf("the limit is %.0f, where %.0f filled the queue", c.Pace().Rate, c.Up.Rate)
 	}
 	play(c, Path{}, memory)
-	if c.Limit() > 0 || !c.MayServe() {
-		t.Errorf("a limit of %.0f outlasted its cause", c.Limit())
+	if c.Pace().Rate > 0 {
+		t.Errorf("a limit of %.0f outlasted its cause", c.Pace().Rate)
 	}
 }
 
@@ -80,10 +81,15 @@ func TestALiarThatSpeaksFirstCannotLimitTheUplink(t *testing.T) {
 	c := New(1000, true)
 	play(c, Path{}, time.Second)
 	liar, notYetHeard := Path{Dialed: true, RoundTrip: time.Second, Out: 2 * time.Second}, Path{Dialed: true}
-	if c.LimitUplink(step.TickEvery, []Path{liar, notYetHeard}, false, false); c.Limit() > 0 {
-		t.Errorf("one neighbour's word has set a limit of %.0f", c.Limit())
+	hear := func(paths ...Path) {
+		for range 5 {
+			c.Steer(step.TickEvery, paths, Need{Fetching: true})
+		}
 	}
-	if c.LimitUplink(step.TickEvery, []Path{liar, liar}, false, false); c.Limit() == 0 {
+	if hear(liar, liar, notYetHeard); c.Pace().Rate > 0 {
+		t.Errorf("one neighbour's word has set a limit of %.0f", c.Pace().Rate)
+	}
+	if hear(liar, liar); c.Pace().Rate == 0 {
 		t.Error("the word of all has set none")
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// HasMoreToPull reports whether a neighbour that answers promptly offers more than has been asked of it, and none waits for this peer.
+// HasMoreToPull reports whether a neighbour that answers promptly offers more than has been asked of it, and this peer has time to spare for its reads.
 func (s *Swarm) HasMoreToPull() bool {
-	return !s.pulls.yielding && slices.ContainsFunc(s.links, func(l *link) bool {
+	return !s.relay.on && !s.reading.behind && s.due(0) < s.horizon()*3/4 && slices.ContainsFunc(s.links, func(l *link) bool {
 		return !l.stream.dry && l.stream.inFlight > 0 && l.stream.lag(s.now) < sluggish && s.heeds(l)
 	})
 }
@@ -30,9 +30,9 @@ const abreastFleet = nearRings + 1
 // Abreast reports whether links are fast, and the fleet so small and near that no piece is rare.
 // Then all pull in the same order. They want each piece at about the same time, while its reader has it in memory.
 func (s *Swarm) Abreast() bool {
-	return s.job.Peers <= abreastFleet && s.flow.Fast() &&
+	return s.job.Peers <= abreastFleet && s.flow.Fast() && !s.speeds.uneven &&
 		!slices.ContainsFunc(s.links, func(l *link) bool {
-			return l.open || l.thin || l.stream.race.standing != level || l.roundTrip > nearTrip && !s.uplink.backlogs[l.peer].near
+			return l.open || l.thin || l.roundTrip > nearTrip && !s.uplink.backlogs[l.peer].near
 		})
 }
 

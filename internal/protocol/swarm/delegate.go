@@ -1,157 +1,192 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
-// Nobody can finish before the slowest member has read its share. So a member that is far slower than
-// its neighbours, whether for its link, its disk or its way to the vault, keeps what it can read in time
-// and delegates the rest to them, a batch at a time. They read it on their own credit, or say no.
+// Nobody can finish before the last read has left its reader. So each member works out when its own reads will be out,
+// from its rates so far, whether its link, its disk or its way to the vault sets those. One that would be late hands
+// batches of reads to any neighbour that says an earlier time. That neighbour reads them on its own credit, or refuses.
+// It may hand reads on in turn, so the work spreads until all are in time, or equally late.
 
-const (
-	outpacing  = 2                      // times this peer's pace, from which a neighbour counts as faster
-	paceSample = 32                     // pieces that a neighbour must have gained before its pace is known
-	paceTime   = 300 * time.Millisecond // and the time that must have passed
-	leastLead  = 2 << 20                // bytes
-	batchBytes = 32 << 20
-)
+const batchBytes = 32 << 20
 
-// A race compares a neighbour's progress with this peer's, over the time in which both have been gaining.
-type race struct {
-	began        time.Duration
-	theirs, ours int      // pieces held then
-	standing     standing // as two verdicts in a row have it
-	last         standing
-	judged       time.Duration
-	finish       time.Duration // when the neighbour would be done, if it is faster
+// reading is how this member's own reads go.
+type reading struct {
+	arrived     int     // bytes since the last tick
+	bytes, time float64 // that have come, and the seconds spent waiting for them, with a fading memory
+	rate        float64 // bytes a second that the vault and the disk allow, or 0
+	behind      bool    // at their present rate, its reads would end after the horizon
+	behindFor   time.Duration
+	late        time.Duration // for how long it has been late
+	favours     []favour
 }
 
-// A standing is a neighbour's pace beside this peer's.
-type standing uint8
-
-const (
-	level standing = iota
-	faster
-	slower
-)
-
-// A favour is what has been delegated to a neighbour.
+// A favour is a batch of reads that a neighbour has been handed.
 type favour struct {
-	pieces  []int         // that it has yet to offer
-	moved   time.Duration // when it was asked, or last offered one
-	refused bool
+	peer   int
+	pieces []int         // that nobody has offered yet
+	asked  *link         // on which the answer is awaited, until it has come
+	until  time.Duration // when they are taken back
 }
 
-// onProgress takes a neighbour's count of the pieces that it holds.
-func (s *Swarm) onProgress(l *link, theirs int) {
-	r, ours := &l.stream.race, s.view.Progress().Held
-	l.stream.lead = theirs - ours
-	if r.theirs == 0 || r.ours == 0 {
-		*r = race{began: s.now, theirs: theirs, ours: ours}
+// measureReads is called at each tick.
+func (s *Swarm) measureReads(elapsed time.Duration) {
+	r, down := &s.reading, &s.flow.Down
+	if r.behind = false; s.advice.Awaiting() {
+		keep := 1 - min(elapsed.Seconds()/max(0.7, seconds(float64(4*s.job.ChunkSize), down.Best).Seconds()), 1)
+		r.bytes, r.time = r.bytes*keep+float64(r.arrived), r.time*keep+elapsed.Seconds()
+		if rate := max(r.bytes/r.time, 1); r.time > 0.3 {
+			// Reads that share a full downlink with pulls could go faster, and will once the pulls give way.
+			shared := down.Rate > 0.8*down.Best && down.Rate > 1.25*rate && s.flow.MostPulls() != 0 && r.behindFor < 2*settleIn
+			if !shared || r.rate > 0 && rate > r.rate {
+				r.rate = rate
+			}
+			r.behind = seconds(float64(s.advice.Unread()*s.job.Layout.PieceSize()), rate) > s.horizon()
+		}
 	}
-	gained, own, elapsed := theirs-r.theirs, ours-r.ours, s.now-r.began
-	if elapsed < paceTime || s.now-r.judged < step.TickEvery || max(theirs, ours) >= s.view.Pieces() {
-		return
+	if r.behindFor += elapsed; !r.behind {
+		r.behindFor = 0
 	}
-	gap, verdict := max(gained-own, own-gained), level
-	// A busy processor can hold a peer up for seconds, but a small job then loses little by waiting.
-	bytes := int64(min(gap, s.view.Pieces())) * (s.job.Layout.Bytes() / int64(s.view.Pieces()))
-	telling := gap >= paceSample && elapsed > s.patience-usualPatience && (bytes > batchBytes/2 || bytes > leastLead && elapsed > stuckAfter)
-	if telling && gained > outpacing*max(own, 0) && theirs > ours {
-		verdict = faster
-		r.finish = s.now + time.Duration(float64(elapsed)*float64(s.view.Pieces()-theirs)/float64(gained))
-	} else if telling && own > outpacing*gained {
-		verdict = slower
-	}
-	if verdict == r.last || verdict == level {
-		r.standing = verdict
-	}
-	r.last, r.judged = verdict, s.now
+	r.arrived = 0
+	s.advice.Hold(s.backlogged())
 }
 
-// outpacedBy reports whether a member is believed to be faster, and so to wait for what this peer reads.
-// Liars choose whom they dial, but not who dials them.
-func (s *Swarm) outpacedBy(l *link) bool {
-	return l.stream.race.standing == faster && l.relay() && !l.open &&
-		(!s.job.Declaration.Byzantine || l.dialed && s.reliable(l) && !s.pulls.letDown)
+// outRate is the bytes a second at which this member can get reads out, or 0 if that is not known yet.
+func (s *Swarm) outRate() float64 {
+	return min(cmp.Or(s.reading.rate, s.sendRate()), cmp.Or(s.sendRate(), s.reading.rate))
+}
+
+// due is how long this member would need to get its reads out, if it had so many more.
+func (s *Swarm) due(more int) time.Duration {
+	size := float64(s.job.Layout.PieceSize())
+	if s.outRate() == 0 {
+		return 0
+	}
+	reads := seconds(float64(s.advice.Unread()+more)*size, s.outRate())
+	return max(reads, s.timeToSend()+seconds(float64(more)*size, cmp.Or(s.sendRate(), s.outRate())))
+}
+
+// price is the time that this member says its reads are due. It rises as its credit runs out, so the last goes to those who are latest.
+func (s *Swarm) price() time.Duration { return s.priceWith(1) }
+
+func (s *Swarm) priceWith(more int) time.Duration {
+	if used := s.advice.Obliged(); used < 1 && !s.view.Complete() {
+		return min(max(s.due(more)*5/4, time.Duration(float64(s.horizon())*(0.85+used*used))), time.Hour)
+	}
+	return time.Hour
 }
 
 // delegate follows up the batches that are out, and hands out more.
-func (s *Swarm) delegate() {
-	var helpers []*link
-	var finishes []time.Duration
-	for _, l := range s.links {
-		if s.reviewFavour(l); s.outpacedBy(l) && !l.stream.favour.refused {
-			helpers, finishes = append(helpers, l), append(finishes, l.stream.race.finish)
-		}
+func (s *Swarm) delegate(elapsed time.Duration) {
+	r, horizon, due := &s.reading, s.horizon(), s.due(0)
+	s.reviewFavours()
+	if r.late += elapsed; due <= horizon || s.speeds.top == 0 || s.job.Rule.Signed() {
+		r.late = 0
 	}
-	s.pulls.yielding = (s.advice.Reading() || s.backlog() > 0) && slices.ContainsFunc(s.links, s.outpacedBy)
-	if len(helpers) == 0 {
+	if r.late < 3*briskBeat/2+max(s.patience-usualPatience, 0) {
 		return
 	}
-	// What it reads must still spread, so it has half of the time.
-	excess := s.advice.Excess((slices.Min(finishes) - s.now) / 2)
-	batch := min((excess+len(helpers)-1)/len(helpers), max(batchBytes/s.job.Layout.PieceSize(), 1), wire.MaxWant)
+	work, size := s.advice.Unread()+s.backlog(), s.job.Layout.PieceSize()
+	helpers := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !s.mayHelp(l) })
+	slices.SortStableFunc(helpers, func(a, b *link) int { return cmp.Compare(a.due, b.due) })
 	for _, l := range helpers {
-		if f := &l.stream.favour; len(f.pieces) == 0 && excess > 0 {
-			if f.pieces, f.moved = s.advice.Shed(min(batch, excess)), s.now; len(f.pieces) > 0 {
-				s.send(l, &wire.Delegate{Pieces: slices.Clone(f.pieces)})
+		excess := int(float64(work) * (1 - max(horizon, l.due).Seconds()/due.Seconds()))
+		if excess <= 0 {
+			return
+		}
+		count := min(excess/4+1, s.view.Pieces()/s.job.Peers/8+1, max(batchBytes/size, 1), wire.MaxWant)
+		pieces := s.advice.Shed(count)
+		if len(pieces) == 0 && s.overdue(due) {
+			if pieces = s.advice.ShedBegun(count); len(pieces) == 0 {
+				pieces = s.giveUpUnsent(count)
 			}
-			excess -= batch
+		}
+		if len(pieces) == 0 {
+			return
+		}
+		s.send(l, &wire.Delegate{Pieces: slices.Clone(pieces), Due: int(due.Milliseconds())})
+		r.favours = append(r.favours, favour{peer: l.peer, pieces: pieces, asked: l, until: s.now + s.Allowing(stuckAfter)})
+		s.contacts[l.peer].delegated = s.now + briskBeat
+		due, work = due*time.Duration(max(work-len(pieces), 1))/time.Duration(work), max(work-len(pieces), 1)
+	}
+}
+
+// overdue reports whether this member is so late that pieces which it has paid for are worth reading again.
+func (s *Swarm) overdue(due time.Duration) bool {
+	return due > 2*s.horizon()+settleIn/2 && s.reading.late > settleIn
+}
+
+// giveUpUnsent returns some pieces that have not left this member, and leaves them for another to read and send.
+func (s *Swarm) giveUpUnsent(count int) (pieces []int) {
+	r := &s.relay
+	for last := len(r.unsent) - 1; last >= 0 && len(pieces) < count && !r.sent.Has(r.unsent[last]); last-- {
+		pieces, r.unsent = append(pieces, r.unsent[last]), r.unsent[:last]
+	}
+	slices.Sort(pieces)
+	return slices.Compact(pieces)
+}
+
+// mayHelp reports whether a neighbour may be handed reads now. Liars choose whom they dial, but not who dials them.
+func (s *Swarm) mayHelp(l *link) bool {
+	c := &s.contacts[l.peer]
+	return l.briefed && !l.open && !l.finished && l.due > 0 && s.now >= c.delegated && s.now-l.heard < 5*beatEvery/2 && !s.advice.Suspect(l.peer) &&
+		(!s.job.Declaration.Byzantine || c.out != nil && s.reliable(c.out) && c.given > 0)
+}
+
+// reviewFavours takes back the reads that have not shown up in time, and asks no more of that neighbour for a while.
+func (s *Swarm) reviewFavours() {
+	r := &s.reading
+	for n := range r.favours {
+		f := &r.favours[n]
+		f.pieces = slices.DeleteFunc(f.pieces, func(i int) bool {
+			return s.view.Held().Has(i) && !s.pulls.fresh.Has(i) || slices.ContainsFunc(s.links, func(l *link) bool { return l.have.Has(i) })
+		})
+		if len(f.pieces) > 0 && (s.now > f.until || f.asked != nil && f.asked.closed || s.advice.Suspect(f.peer)) {
+			s.reclaim(f, lease)
 		}
 	}
+	r.favours = slices.DeleteFunc(r.favours, func(f favour) bool { return len(f.pieces) == 0 })
 }
 
-// reviewFavour gives up on a neighbour that does not read what it was asked to.
-func (s *Swarm) reviewFavour(l *link) {
-	f := &l.stream.favour
-	before := len(f.pieces)
-	f.pieces = slices.DeleteFunc(f.pieces, func(i int) bool { return l.have.Has(i) || s.view.Held().Has(i) })
-	if len(f.pieces) < before {
-		f.moved = s.now
-	} else if before > 0 && s.now-f.moved > s.Allowing(sluggish) {
-		s.pulls.letDown = true
-		s.reclaim(l)
+func (s *Swarm) reclaim(f *favour, rest time.Duration) {
+	c := &s.contacts[f.peer]
+	c.delegated = max(c.delegated, s.now+rest)
+	s.advice.Reclaim(f.pieces)
+	for _, i := range f.pieces {
+		if s.relay.on && s.pulls.fresh.Has(i) {
+			s.relay.unsent = append(s.relay.unsent, i)
+		}
 	}
-}
-
-// reclaim takes a neighbour's batch back, and asks no more of it.
-func (s *Swarm) reclaim(l *link) {
-	if pieces := l.stream.favour.pieces; len(pieces) > 0 {
-		s.advice.Reclaim(pieces)
-	}
-	l.stream.favour = favour{refused: true}
+	f.pieces = nil
 }
 
 func (s *Swarm) onDelegate(l *link, m *wire.Delegate) bool {
 	switch {
 	case l.open || len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces():
 		return false
-	case len(m.Pieces) == 0:
-		s.reclaim(l)
-	case !s.advice.Adopt(m.Pieces):
-		s.send(l, &wire.Delegate{})
+	case m.Answer != wire.Unanswered:
+		s.onReply(l, m)
+	case s.priceWith(len(m.Pieces)) > time.Duration(m.Due)*time.Millisecond || !s.advice.Adopt(m.Pieces):
+		s.send(l, &wire.Delegate{Pieces: m.Pieces, Answer: wire.Refused})
+	default:
+		s.send(l, &wire.Delegate{Pieces: m.Pieces, Answer: wire.Accepted})
 	}
 	return true
 }
 
-// diskBound reports whether this peer's disk holds it back, and others could serve in its place.
-// Each piece that it served would then take the disk away from its own copy.
-func (s *Swarm) diskBound() bool {
-	near, ahead := 0, 0
-	for _, l := range s.links {
-		if l.briefed && !l.remote() && s.heeds(l) {
-			if near++; l.stream.race.standing == faster {
-				ahead++
-			}
+func (s *Swarm) onReply(l *link, m *wire.Delegate) {
+	for n := range s.reading.favours {
+		switch f := &s.reading.favours[n]; {
+		case f.asked != l || len(f.pieces) == 0 || !slices.Contains(m.Pieces, f.pieces[0]):
+		case m.Answer == wire.Refused:
+			s.reclaim(f, 2*briskBeat)
+		default:
+			f.asked, f.until = nil, s.now+s.horizon()+min(l.due, s.horizon())/2+s.Allowing(s.Hasten(sluggish))+2*l.echo
 		}
 	}
-	return s.uplink.writing > diskQueue && 2*ahead > near && !s.view.Complete()
 }
-
-// diskQueue is how many pieces wait for the disk, on average, when that is slower than the link.
-const diskQueue = 6

@@ -23,7 +23,6 @@ type offers struct {
 	fresh     []int         // and to announce as new to its site
 	since     time.Duration // when the oldest of those was queued
 	held      []int         // pieces that it asked for, and has not earned; see takers.go
-	owed      []int         // pieces that it asked for, held back by the uplink's limit
 	entrusted []int         // exports that it alone is to fetch; see relay.go
 	carried   time.Duration // when it was last given one, or served
 
@@ -39,8 +38,8 @@ func (s *Swarm) Export(i int) {
 	}
 	s.pulls.onward.Add(i)
 	s.uplink.noteRead(i)
-	if s.pulls.fresh.Add(i); s.uplink.thin {
-		s.uplink.unsent = append(s.uplink.unsent, i)
+	if s.pulls.fresh.Add(i); s.relay.on {
+		s.relay.unsent = append(s.relay.unsent, i)
 	}
 	for _, l := range s.links {
 		if l.offers.exporting && s.offered.Has(i) {
@@ -89,7 +88,9 @@ func (s *Swarm) Changed(i int) bool {
 	s.offered.Put(i, relayed)
 	s.news = true
 	for _, l := range s.links {
-		if relayed {
+		if relayed && l.relays && !l.remote() && l.fresh.Has(i) { // by whichever way it came
+			s.carry(l, i)
+		} else if relayed {
 			s.queueOffer(l, i)
 		} else if l.greeted {
 			s.send(l, &wire.Lost{Piece: i})
@@ -114,7 +115,7 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	if l.remote() {
 		fresh = o.exporting && s.exportsTo(l).Has(i) && (l.open || !s.readIn(i, s.members[l.peer].Region))
 	}
-	if fresh && !s.uplink.thin {
+	if fresh && !s.relay.on {
 		if o.fresh = append(o.fresh, i); l.remote() {
 			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
 			o.backlog++

@@ -15,10 +15,14 @@ func (s *Swarm) pick(l *link, count int) []int {
 	if l.distance == place.SameSite && s.fedByFollowers() {
 		return nil
 	}
-	s.pulls.near = s.pulls.near[:0]
+	s.pulls.near, s.pulls.weak = s.pulls.near[:0], s.pulls.weak[:0]
 	for _, other := range s.links {
 		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin && !(l.remote() && s.lags(other)) {
-			s.pulls.near = append(s.pulls.near, other.have)
+			if s.weak(other) && !s.weak(l) {
+				s.pulls.weak = append(s.pulls.weak, other.have)
+			} else {
+				s.pulls.near = append(s.pulls.near, other.have)
+			}
 		}
 	}
 	// With a checksum to compute, go through the file in waves; otherwise anywhere.
@@ -80,9 +84,6 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		case place.SameZone, place.SameSite:
 			offered &^= once
 		case place.OtherSite, place.OtherRegion:
-			if s.uplink.thin { // its exporters will find another importer
-				offered &= s.pulls.overdue[w] | urgent[w]
-			}
 			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
 		}
 		if l.finished {
@@ -96,6 +97,9 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		}
 		first := offered & (l.fresh[w]&^once | urgent[w])
 		offered &^= first
+		for _, have := range s.pulls.weak { // those make a piece less rare, though they hide no offer
+			once, twice = once|have[w], twice|once&have[w]
+		}
 		for c, word := range [...]uint64{first, offered &^ once, offered & once &^ twice, offered & twice} {
 			if word == 0 || len(s.pulls.classes[c]) == count {
 				continue

@@ -18,8 +18,6 @@ type pulls struct {
 	awaited bitset.Set // those that have any, or have just been picked
 
 	unlocked bool // a piece that was on offer has become worth asking for, as by a claim
-	letDown  bool // a neighbour has failed to read what was delegated to it
-	yielding bool // faster neighbours wait for its reads, so those come first on the downlink and the disk
 
 	fresh    bitset.Set // this peer exports them
 	onward   bitset.Set // it exports them within its region: the fresh ones, and those from other regions
@@ -41,8 +39,8 @@ type pulls struct {
 	echo         time.Duration // Echo, as of the last tick
 	quickest     time.Duration // the least latency of any link
 
-	near    []bitset.Set // scratch for pick
-	classes [4][]int
+	near, weak []bitset.Set // scratch for pick
+	classes    [4][]int
 }
 
 func (s *Swarm) initPulls() {
@@ -60,12 +58,15 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 		s.noteWarm(l, r)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
-			if i := r.From; l.thin && !l.remote() && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
+			if i := r.From; l.relays && !l.remote() && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
 				s.carry(l, i)
 			}
 		} else {
 			l.fresh.RemoveRange(r.From, r.To)
 		}
+	}
+	if len(l.offers.entrusted) > 0 {
+		s.entrust()
 	}
 	if l.stream.dry || l.stream.inFlight == 0 {
 		s.pull(l)
@@ -118,11 +119,9 @@ func (s *Swarm) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := s.flow.Window(s.path(l), s.pulls.urgency+s.favour(l), len(s.links))
-	if s.pulls.yielding && !l.remote() {
-		if window = min(window, wire.LongPiece); s.view.Writing() > diskQueue {
-			return
-		}
+	window := s.flow.Window(s.path(l), s.pulls.urgency, len(s.links))
+	if s.relay.on && s.advice.Awaiting() && s.view.Writing() > diskQueue && !l.remote() { // the disk is left to the reads
+		return
 	}
 	if size > wire.LongPiece {
 		if change := window - f.granted; max(change, -change) > window/16 {
@@ -142,6 +141,11 @@ func (s *Swarm) pull(l *link) {
 	}
 	count := min(room/size, cmp.Or(s.contacts[l.peer].allowed, maxRequests)-len(f.requests), wire.MaxWant)
 	if count <= 0 {
+		return
+	}
+	if most := s.flow.MostPulls(); most >= 0 && s.count(func(other *link) bool {
+		return other != l && other.stream.inFlight > 0 && s.now-other.stream.moved < briskBeat
+	}) >= most {
 		return
 	}
 	picks := s.pick(l, count)
@@ -176,6 +180,7 @@ func (s *Swarm) onPart(l *link, fraction float64) {
 	}
 	if more := int(fraction*float64(f.requests[0].size)) - f.partial; more > 0 {
 		f.partial, f.Pending = f.partial+more, f.Pending+more
+		l.came += int64(max(more-f.spared, 0))
 		s.flow.Pulled(more, f.spared)
 		if !f.dry {
 			s.pull(l)
@@ -207,6 +212,7 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, spared int) bool {
 	}
 	f.latency += (s.now - r.at - f.latency) / 4
 	f.Pending += rest
+	l.came += int64(max(rest-spared, 0))
 	f.spared += (spared - f.spared) / 4
 	s.flow.Spared.Pending += spared
 	if s.take(l, c) {
@@ -231,8 +237,6 @@ func (s *Swarm) take(l *link, piece step.Copy) bool {
 	}
 	if l.remote() {
 		s.pulls.imported.Add(i)
-	} else if l.thin && l.fresh.Has(i) {
-		s.carry(l, i)
 	}
 	c := &s.contacts[l.peer]
 	if c.owed = max(c.owed-1, 0); c.allowed > 0 {

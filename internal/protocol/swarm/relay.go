@@ -1,25 +1,44 @@
 package swarm
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/wire"
 )
 
-// A peer with a thin uplink cannot afford to send what it read to several
-// neighbours and to every region. It offers each such piece as fresh to one
-// near neighbour only, its relay, which exports it as if it had read it.
-// Its plain offers stand, so a piece that a relay loses is still to be had.
+// A member with a slow uplink cannot afford to send what it read to several neighbours and to every region. It offers
+// each such piece as fresh to one faster neighbour only, its carrier, which exports it as if it had read it.
+// Its plain offers stand, so a piece that a carrier loses is still to be had.
 
-// relay reports whether a neighbour could take a thin peer's pieces further. A follower exports nothing.
-func (l *link) relay() bool {
-	return l.briefed && !l.dependent && !l.remote() && !l.thin && !l.finished
+// relay is the pieces that this member has yet to get out.
+type relay struct {
+	on     bool       // it has carriers take them further
+	thin   bool       // and has uplink for nothing else; see wire.Heartbeat
+	unsent []int      // while on, the exports that no carrier has been given
+	sent   bitset.Set // the exports that some neighbour has fetched
 }
 
-// carry takes on a piece that a thin neighbour entrusted, and gives it a receipt.
+// carrier reports whether a neighbour would pass a piece on sooner than this member can. A follower exports nothing.
+func (s *Swarm) carrier(l *link) bool {
+	return l.briefed && !l.dependent && !l.remote() && !l.thin && !l.finished && slower(s.sendRate(), l.up) && !s.muted(l)
+}
+
+// sendRate is the bytes a second that this member can pass on. A disk that holds up its own copy holds up those too.
+func (s *Swarm) sendRate() float64 {
+	if s.uplink.writing > diskQueue {
+		return min(s.flow.Uplink(), s.flow.Down.Best)
+	}
+	return s.flow.Uplink()
+}
+
+// diskQueue is how many pieces wait for the disk, on average, when that is slower than the link.
+const diskQueue = 6
+
+// carry takes on a piece that a neighbour entrusted, and gives it a receipt.
 func (s *Swarm) carry(l *link, i int) {
+	l.fresh.Remove(i)
 	s.send(l, &wire.Have{Runs: []wire.Run{{From: i, To: i + 1}}})
 	// A liar could call anything its own, to run up the bill between regions.
 	if !s.job.Declaration.Byzantine || s.view.Order.First(i) == l.peer {
@@ -27,84 +46,118 @@ func (s *Swarm) carry(l *link, i int) {
 	}
 }
 
-// setThin withdraws the fresh offers from all neighbours, or makes them again.
-func (s *Swarm) setThin(thin bool) {
-	u := &s.uplink
-	if u.thin == thin {
+func (s *Swarm) noteSent(i int) {
+	if s.pulls.fresh.Has(i) {
+		s.relay.sent.Add(i)
+	}
+}
+
+// tendRelay is called at each tick.
+func (s *Swarm) tendRelay(elapsed time.Duration) {
+	r, u := &s.relay, &s.uplink
+	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed.Seconds(), 1)
+	s.setRelay(!s.view.Follows() && (s.flow.Full() || s.flow.Narrow() || u.writing > diskQueue) && slices.ContainsFunc(s.links, s.carrier))
+	s.entrust()
+	strain := s.timeToSend().Seconds() / s.horizon().Seconds()
+	thin := r.on && (s.backlog() > 1 && strain > 0.5 || r.thin && strain > 0.3 || u.writing > diskQueue && !s.view.Complete())
+	if thin != r.thin {
+		r.thin = thin
+		s.beatAll()
+	}
+}
+
+// setRelay withdraws the fresh offers from all neighbours, or makes them again.
+func (s *Swarm) setRelay(on bool) {
+	r := &s.relay
+	if r.on == on {
 		return
 	}
-	u.thin = thin
+	r.on = on
 	for _, l := range s.links {
 		s.takeBack(l)
 	}
-	unsent := u.unsent
-	if u.unsent = nil; thin {
-		u.unsent = slices.Collect(s.pulls.fresh.All())
-		unsent = slices.AppendSeq(slices.Clone(u.unsent), s.pulls.imported.All())
+	unsent := r.unsent
+	if r.unsent = nil; on {
+		unsent = slices.AppendSeq(slices.Collect(s.pulls.fresh.All()), s.pulls.imported.All())
+		r.unsent = slices.DeleteFunc(slices.Collect(s.pulls.fresh.All()), func(i int) bool { return r.sent.Has(i) && s.OneSite() })
 		s.pulls.imported = bitset.New(s.view.Pieces())
 	}
 	for _, l := range s.links {
-		if !l.greeted {
-			continue
-		}
-		s.heartbeat(l, nil)
-		if !thin {
+		switch {
+		case !l.greeted:
+		case !on:
+			s.heartbeat(l, nil)
 			for _, i := range unsent {
 				s.queueOffer(l, i)
 			}
-		} else if l.offers.wide || l.offers.exporting {
+		case l.offers.wide || l.offers.exporting:
+			s.tell(l)
 			s.sendHave(l, unsent, false)
+			fallthrough
+		default:
+			s.heartbeat(l, nil)
 		}
 	}
 }
 
-// entrust keeps each relay supplied with a few pieces, so the quick carry more.
+// entrust keeps each of the fastest carriers supplied with a few pieces, so the quick carry more.
 func (s *Swarm) entrust() {
-	u := &s.uplink
-	if !u.thin {
+	r, best := &s.relay, 0.0
+	if !r.on {
 		return
 	}
-	few := 2 + int(cmp.Or(s.flow.Limit(), s.flow.Out.Rate/nearRings))/4/s.job.Layout.PieceSize()
+	for _, l := range s.links {
+		if s.carrier(l) {
+			best = max(best, l.up)
+		}
+	}
 	for _, l := range s.links {
 		o := &l.offers
 		o.entrusted = slices.DeleteFunc(o.entrusted, l.have.Has)
-		if !l.relay() || len(o.entrusted) > 0 && len(o.owed) == 0 && s.now-o.carried > stuckAfter {
+		if !s.carrier(l) || len(o.entrusted) > 0 && l.takes == 0 && s.now-o.carried > s.Allowing(sluggish) {
 			s.takeBack(l)
 			continue
+		} else if slower(l.up, best) {
+			continue
 		}
-		s.tell(l) // a plain offer that came later would take the fresh one back
-		for n := len(u.unsent); n > 0 && len(o.entrusted) < few; n-- {
-			i := u.unsent[0]
-			if u.unsent = u.unsent[1:]; !s.offered.Has(i) {
-				u.unsent = append(u.unsent, i)
+		few := 2 + int(s.sendRate()*(l.echo+briskBeat/4).Seconds())/s.job.Layout.PieceSize()
+		for n := len(r.unsent); n > 0 && len(o.entrusted) < few; n-- {
+			i := r.unsent[0]
+			if r.unsent = r.unsent[1:]; !s.offered.Has(i) {
+				r.unsent = append(r.unsent, i)
+				continue
+			} else if l.have.Has(i) && s.OneSite() {
 				continue
 			}
+			s.tell(l) // a plain offer that came later would take the fresh one back
 			s.send(l, &wire.Have{Fresh: true, Runs: []wire.Run{{From: i, To: i + 1}}})
 			o.entrusted, o.carried = append(o.entrusted, i), s.now
 		}
 	}
 }
 
-// swamped reports whether sending even one copy would hold up the fleet. The peer
-// then lets itself be suspected, so that the next readers share out its part.
-func (s *Swarm) swamped() bool {
-	u := &s.uplink
-	if !u.thin || !s.flow.Thin() || s.job.Rule.Signed() {
-		return false
-	}
-	left := s.SecondsLeft() - s.trailsBy() // it is the others who would wait
-	return float64((s.backlog()+s.advice.Duties())*s.job.Layout.PieceSize()) > s.flow.Limit()*max(left, 0)
-}
-
-// backlog is how many exports have yet to reach a relay.
+// backlog is how many exports have yet to reach a carrier.
 func (s *Swarm) backlog() int {
-	n := len(s.uplink.unsent)
+	n := len(s.relay.unsent)
 	for _, l := range s.links {
 		n += len(l.offers.entrusted)
 	}
 	return n
 }
 
+// timeToSend is how long the uplink needs for one copy of each piece that this member has yet to get out.
+func (s *Swarm) timeToSend() time.Duration {
+	if s.sendRate() == 0 {
+		return 0
+	}
+	return seconds(float64((s.advice.Unread()+s.backlog())*s.job.Layout.PieceSize()), s.sendRate())
+}
+
+// backlogged reports whether further reads would only wait for the uplink. While they are unread, another member can take them over.
+func (s *Swarm) backlogged() bool {
+	return s.relay.on && s.backlog() > 4+int(s.sendRate()*min(s.horizon()/2, 700*time.Millisecond).Seconds())/s.job.Layout.PieceSize()
+}
+
 func (s *Swarm) takeBack(l *link) {
-	s.uplink.unsent, l.offers.entrusted = append(s.uplink.unsent, l.offers.entrusted...), nil
+	s.relay.unsent, l.offers.entrusted = append(s.relay.unsent, l.offers.entrusted...), nil
 }

@@ -30,7 +30,7 @@ type topology struct {
 	tour     int           // counts the explorations, so that the two tours take turns
 	explored time.Duration // when explore last ran
 	reviewed time.Duration // and reviewLinks
-	balanced time.Duration // and balance
+	heardOf  []int         // members that were introduced; see peers.go
 	lacked   time.Duration // when the links were last tended with pieces still to come
 }
 
@@ -49,7 +49,7 @@ func (s *Swarm) tendLinks() {
 	s.passOver()
 	if len(s.rings) > 0 {
 		s.explore()
-		s.balance()
+		s.tendExtras()
 		s.makeRoom()
 	}
 	var taken []int
@@ -104,15 +104,14 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 				passed = peer
 			}
 		case r.exports && s.advice.Suspect(peer) && s.replacesImporters():
-		case c.out != nil && c.out.thin && r.exports:
-			c.shunned = s.now + longestWait // it could not pass the imports on
-		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
-			taken = append(taken, peer) // it needs the link, but this peer needs another
-		case c.out != nil && c.out.thin && s.job.Liars > 0 && s.hasChoice():
-			c.shunned = s.now + longestWait // or liars could end every ring by saying that they are thin
+		case c.out != nil && c.out.thin && s.job.Liars > 0 && !r.exports && s.now-max(c.out.born, c.out.stream.moved) > settleIn && len(taken) < 2*nearRings:
+			taken = append(taken, peer) // or liars could end every ring by saying that they are thin
 		case c.out != nil && c.out.greeted:
 			if r.exports {
 				s.startExporting(c.out)
+				if c.out.limited() {
+					s.preferFaster(r, c.out)
+				}
 			}
 			return append(taken, peer)
 		case c.out != nil || c.dialing:
@@ -273,7 +272,6 @@ func (s *Swarm) nearYield() (y yield) {
 }
 
 // renewLeases keeps a link outside the rings if it brings as much as the mean.
-// One made for balance needs only half of that, or less if this peer has uplink to give away.
 //
 // A finished peer that has called a silent one stays until that is done too, for its own dials may be failing.
 // Only half of the leases can be held so, or liars could keep this peer from calling anyone else.
@@ -287,9 +285,6 @@ func (s *Swarm) renewLeases(l *link, y yield) {
 	}
 	if s.now < c.leased && brought*y.links >= y.bytes {
 		c.leased = s.now + lease
-	}
-	if s.now < c.extra && (2*brought*y.links >= y.bytes || s.generous()) {
-		c.extra = s.now + lease
 	}
 }
 

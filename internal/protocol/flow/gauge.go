@@ -1,0 +1,55 @@
+package flow
+
+import (
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+// A Gauge measures one direction of a node's link.
+type Gauge struct {
+	Rate float64 // bytes a second, lately; 0 until enough have passed to tell
+	Best float64 // the most that the link is known to carry now
+
+	total   int64   // bytes that have passed
+	samples []tally // of total, at the last few ticks
+	enough  int64   // bytes over which a rate is more than a burst
+}
+
+type tally struct {
+	at    time.Duration
+	bytes int64
+}
+
+const (
+	shortestSample = 4 * step.TickEvery
+	longestSample  = 4 * time.Second
+	speedMemory    = 30 * time.Second
+)
+
+// Passed counts bytes that have crossed the link.
+func (g *Gauge) Passed(bytes int) { g.total += int64(bytes) }
+
+// measure brings the rates up to date. full says that traffic queues on the link, so that its rate is what it carries.
+func (g *Gauge) measure(now, elapsed time.Duration, full bool) {
+	if g.total == 0 {
+		g.samples = g.samples[:0]
+	}
+	g.samples = append(g.samples, tally{now, g.total})
+	telling := func(from tally) bool {
+		return now-from.at >= longestSample || now-from.at >= shortestSample && g.total-from.bytes >= g.enough
+	}
+	for len(g.samples) > 1 && telling(g.samples[1]) {
+		g.samples = g.samples[1:]
+	}
+	if from := g.samples[0]; telling(from) {
+		g.Rate = float64(g.total-from.bytes) / (now - from.at).Seconds()
+	}
+	memory := speedMemory
+	if full {
+		memory = time.Second
+	}
+	if g.Rate > 0 {
+		g.Best = max(g.Best-(g.Best-g.Rate)*min(elapsed.Seconds()/memory.Seconds(), 1), g.Rate)
+	}
+}

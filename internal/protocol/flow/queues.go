@@ -1,0 +1,199 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+const (
+	// shortQueue is the longest wait in a node's own queues that costs nothing.
+	shortQueue = 15 * time.Millisecond
+	// leastQueue is the shortest wait that shows a link to be full.
+	leastQueue = 4 * time.Millisecond
+	// leastWindow is the narrowest that is worth its grants.
+	leastWindow = 16 << 10
+	// Gap is the ratio from which one speed counts as higher than another.
+	Gap = 1.4
+)
+
+// queues is how long messages wait at this node's own interface. Such a queue delays every link, and a
+// neighbour's delays only one, so the least delay counts. One honest neighbour is then enough to deny a queue.
+type queues struct {
+	in, out time.Duration
+	ownOut  time.Duration // out, less what the neighbours say of their own queues in
+	backlog time.Duration // by how much the typical wait on the way out is longer than that on the way in can explain
+	choked  time.Duration // for how long ownOut has been long
+	calm    time.Duration // for how long the uplink has had no queue
+	room    float64       // bytes that all windows together may keep queued, or 0 for the usual
+	filling time.Duration // for how long the downlink has had a queue, near its best rate
+	filled  float64       // that rate, when it last had one for long
+	roomy   time.Duration // for how long it has had none, with the usual windows
+	narrow  bool          // the uplink has been full at a rate well below the downlink's
+}
+
+// A Need says what there is to gain by limiting a node's links.
+type Need struct {
+	Fetching bool // it still lacks pieces
+	Ranked   bool // some neighbours are to be served before others
+	Awaited  bool // other nodes wait for what it reads or sends
+	Reading  bool // and it waits for the vault
+}
+
+// Steer measures both directions of the link, and sets their limits.
+func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
+	q := &c.queues
+	c.measureQueues(paths)
+	longIn := q.in > tolerated(shortQueue, c.Down.Best)
+	if q.choked += elapsed; q.ownOut <= tolerated(shortQueue, c.Up.Best) || q.ownOut < q.in/2 {
+		q.choked = 0
+	}
+	if need.Fetching {
+		c.Down.measure(c.now, elapsed, longIn && q.choked == 0)
+	}
+	if q.filling += elapsed; !longIn || c.Down.Rate < 0.75*c.Down.Best || q.choked > 0 {
+		q.filling = 0
+	} else if q.filling >= 2*step.TickEvery {
+		q.filled = c.Down.Best
+	}
+	if q.roomy += elapsed; longIn || q.room > 0 {
+		q.roomy = 0
+	} else if q.roomy > LongQueue {
+		q.filled = 0 // that queue was a neighbour's
+	}
+	c.Up.measure(c.now, elapsed, q.choked > 0)
+	full := q.choked >= 3*shortestSample/4 && c.Up.Rate > 0.7*c.Up.Best
+	q.narrow = (q.narrow || full) && c.Up.Best*Gap < c.Down.Best
+
+	switch c.pace.Strict = q.narrow && need.Fetching; {
+	case c.pace.Strict:
+		c.steerUplink(elapsed, q.choked > 0, 0.4*max(min(c.Up.Best, c.Up.Rate), 0.7*c.Up.Best))
+	case need.Ranked:
+		c.steerUplink(elapsed, q.out > tolerated(leastQueue, c.Uplink()), c.Uplink()*0.92)
+	default:
+		c.pace.Rate = 0
+	}
+	c.steerDownlink(elapsed, (longIn || need.Reading && q.in > leastQueue) && c.Down.Rate > 0.8*c.Down.Best, need)
+}
+
+// steerUplink drops the limit to floor while there is a queue. Otherwise it raises it, ever faster, to find out whether the uplink carries more.
+func (c *Controller) steerUplink(elapsed time.Duration, queued bool, floor float64) {
+	q := &c.queues
+	switch {
+	case queued:
+		c.pace.Rate, q.calm = floor, 0
+	case c.pace.Rate > 4*floor:
+		c.pace.Rate = 0
+	default:
+		q.calm += elapsed
+		c.pace.Rate *= 1 + 0.15*q.calm.Seconds()*elapsed.Seconds()
+	}
+}
+
+// steerDownlink narrows all windows together while there is a queue, and otherwise widens them.
+func (c *Controller) steerDownlink(elapsed time.Duration, queued bool, need Need) {
+	q, usual, least := &c.queues, usualLinks*c.queued(), 2.0*leastWindow
+	if need.Reading {
+		least = leastWindow / 2
+	}
+	switch {
+	case !need.Fetching || !need.Awaited || q.room > 2*usual:
+		q.room = 0
+	case queued:
+		q.room = max(min(cmp.Or(q.room, usual), usual)*(1-min(2*elapsed.Seconds(), 0.5)), least)
+	case q.room > 0:
+		q.room = max(q.room*(1+1*elapsed.Seconds()), least)
+	}
+}
+
+// Pace is the limit on the uplink.
+func (c *Controller) Pace() step.Pace { return c.pace }
+
+// MostPulls is how many links may have requests out, or -1 if there is no limit.
+func (c *Controller) MostPulls() int {
+	if c.queues.room == 0 || c.queues.room > usualLinks*leastWindow {
+		return -1
+	}
+	return int(c.queues.room / leastWindow)
+}
+
+// tolerated stretches a wait for a slow link, on which one part of a piece takes longer.
+func tolerated(wait time.Duration, rate float64) time.Duration {
+	return wait + time.Duration(queuedPerLink/max(rate, queuedPerLink)*float64(time.Second))
+}
+
+// Full reports whether the downlink has been seen to carry no more than its best rate so far. If not, that rate may only be what the neighbours gave.
+func (c *Controller) Full() bool { return c.Down.Best < 1.2*c.queues.filled }
+
+// Narrow reports whether the uplink has been full at a rate well below the downlink's.
+func (c *Controller) Narrow() bool { return c.queues.narrow }
+
+// Uplink is the bytes a second that this node can send. Until it has been full, it is taken to match the downlink.
+func (c *Controller) Uplink() float64 {
+	if c.queues.narrow {
+		return c.Up.Best
+	}
+	return c.Down.Best
+}
+
+// QueueIn is how long all messages wait on their way in.
+func (c *Controller) QueueIn() time.Duration { return c.queues.in }
+
+func (c *Controller) measureQueues(paths []Path) {
+	q, shortest, heard := &c.queues, shortestTrip(paths), 0
+	q.in, q.out, q.ownOut = memory, memory, memory
+	for _, p := range paths {
+		if c.liars && p.Dialed && p.RoundTrip == 0 && !p.Far { // liars can be the first to speak
+			q.out, q.ownOut = 0, 0
+		}
+		if p.RoundTrip == 0 || p.Age > 3*LongQueue/2 {
+			continue
+		}
+		var hidden time.Duration // a link that was made behind a queue takes that for distance
+		if !p.Far {
+			hidden = p.RoundTrip - shortest
+		}
+		heard++
+		q.in, q.out, q.ownOut = min(q.in, p.In+hidden), min(q.out, p.Out+hidden), min(q.ownOut, max(p.Out+hidden-p.TheirQueue*5/4, 0))
+	}
+	if heard < 2 {
+		q.in, q.out, q.ownOut = 0, 0, 0
+	}
+	out, in := c.Queues(paths)
+	q.backlog = max(out-2*in, 0)
+}
+
+func shortestTrip(paths []Path) time.Duration {
+	shortest := memory
+	for _, p := range paths {
+		if p.RoundTrip > 0 && !p.Far {
+			shortest = min(shortest, p.RoundTrip)
+		}
+	}
+	return shortest
+}
+
+// Queues returns how long messages typically wait on their way out, and on their way in, at either end.
+func (c *Controller) Queues(paths []Path) (out, in time.Duration) {
+	var room [2][16]time.Duration
+	outs, ins, shortest := room[0][:0], room[1][:0], shortestTrip(paths)
+	for _, p := range paths {
+		if p.RoundTrip > 0 {
+			if p.SameZone {
+				p.Out += p.RoundTrip - shortest
+			}
+			outs, ins = append(outs, p.Out), append(ins, p.In)
+		}
+	}
+	if len(outs) == 0 {
+		return 0, 0
+	}
+	slices.Sort(outs)
+	slices.Sort(ins)
+	if c.liars { // the way out is known only by the neighbours' word
+		return outs[0], ins[len(ins)/2]
+	}
+	return outs[len(outs)/2], ins[len(ins)/2]
+}

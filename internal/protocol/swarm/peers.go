@@ -1,0 +1,176 @@
+package swarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/place"
+	"mete/internal/wire"
+)
+
+// The rings give every member the same number of neighbours, whatever their links carry. A fast member among slow ones
+// could not fill its downlink from those, and a slow one needs a fast neighbour to take its reads further. So members
+// introduce their fastest neighbours to each other, and each adds a few links to the best that it hears of.
+
+const (
+	// wantedSupply is how many times over the near neighbours' uplinks should cover a member's downlink. The rings give eight.
+	wantedSupply = 5.0
+	maxExtra     = 12
+	// hearsayLasts is how long a speed that was heard of stands.
+	hearsayLasts = 2 * time.Second
+)
+
+// introductions names a few of the fastest near members to a neighbour, unless all speeds here are alike.
+func (s *Swarm) introductions(to *link) (named []wire.Speed) {
+	if !s.speeds.uneven {
+		return nil
+	}
+	best, least := 0.0, s.flow.Uplink()
+	for _, l := range s.links {
+		if !l.open && !l.remote() && l.peer != to.peer && l.up > 0 {
+			best, least = max(best, min(l.up, l.down)), min(least, l.up)
+		}
+	}
+	for n := range s.links {
+		l := s.links[(n+s.ticks)%len(s.links)]
+		speed := min(l.up, l.down)
+		if !l.open && !l.remote() && l.peer != to.peer && slower(least, speed) && !slower(speed, best) && len(named) < wire.MaxFaster {
+			named = append(named, wire.Speed{Peer: l.peer, Rate: int64(speed)})
+		}
+	}
+	return named
+}
+
+func (s *Swarm) hearIntroductions(from *link, named []wire.Speed) bool {
+	if from.open {
+		return true
+	}
+	s.hearOf(from.peer, min(from.up, from.down))
+	for _, n := range named {
+		if !s.isMember(n.Peer) {
+			return false
+		} else if c := &s.contacts[n.Peer]; c.in == nil && c.out == nil && n.Peer != s.self {
+			s.hearOf(n.Peer, float64(n.Rate))
+		}
+	}
+	return true
+}
+
+// hearOf notes a member's speed. Only the last few that were heard of are candidates for a link.
+func (s *Swarm) hearOf(peer int, speed float64) {
+	const most = 64
+	c := &s.contacts[peer]
+	if c.speed, c.speedAt = speed, s.now; c.in == nil && c.out == nil && !slices.Contains(s.heardOf, peer) {
+		s.heardOf = append(s.heardOf[max(len(s.heardOf)-most+1, 0):], peer)
+	}
+}
+
+// tendExtras keeps the links that were made for speed for as long as they serve that end, and makes more if there is need.
+func (s *Swarm) tendExtras() {
+	own := s.flow.Down.Best
+	if s.view.Complete() || own == 0 {
+		return
+	}
+	supply, fastest, extras := 0.0, own, 0
+	for _, l := range s.links {
+		if c := &s.contacts[l.peer]; l.dialed && s.now < c.extra {
+			extras++
+			if s.speeds.uneven && !l.finished && s.delivers(l) || l.stream.Rate*4*usualLinks > own {
+				c.extra = max(c.extra, s.now+lease/2)
+			}
+		}
+		if !l.remote() && (l.dialed || s.contacts[l.peer].out == nil) {
+			up := cmp.Or(l.up, s.contacts[l.peer].speed, own)
+			if l.briefed && !l.limited() {
+				up = max(up, own)
+			}
+			supply, fastest = supply+min(up/own, 1), max(fastest, min(up, cmp.Or(l.down, up)))
+		}
+	}
+	if !s.speeds.uneven || s.Furthest()*8 > s.view.Pieces()*7 {
+		return
+	}
+	s.heardOf = slices.DeleteFunc(s.heardOf, func(peer int) bool { return s.now-s.contacts[peer].speedAt > hearsayLasts })
+	for dials := 0; extras+s.dials < maxExtra && dials < 2; dials++ {
+		peer, speed := s.bestStranger()
+		if peer < 0 || supply >= wantedSupply && !slower(fastest, speed) || !slices.ContainsFunc(s.links, s.weak) && !slower(fastest, speed) || !s.dial(peer) {
+			return
+		}
+		s.contacts[peer].extra = s.now + lease
+		supply, fastest = supply+min(speed/own, 1), max(fastest, speed)
+	}
+}
+
+// bestStranger returns a member of this site with which there is no link, or -1. It is one of the fastest that were heard of, and as near as may be.
+func (s *Swarm) bestStranger() (best int, speed float64) {
+	best = -1
+	eligible := func(peer int) bool {
+		c := &s.contacts[peer]
+		return c.in == nil && c.out == nil && !c.dialing && s.now >= c.shunned && s.now >= c.extra &&
+			s.distanceTo(peer) <= place.SameSite && !s.unwelcome(peer) && !s.avoids(peer) && !s.advice.Suspect(peer) && s.promising(peer)
+	}
+	for _, peer := range s.shuffled(s.heardOf) {
+		rate := s.contacts[peer].speed
+		if eligible(peer) && (best < 0 || slower(speed, rate) || !slower(rate, speed) && s.distanceTo(peer) < s.distanceTo(best)) {
+			best, speed = peer, rate
+		}
+	}
+	for tries := 0; best < 0 && tries < 4*maxExtra; tries++ {
+		if peer := s.site[s.rand.IntN(len(s.site))]; eligible(peer) && s.distanceTo(peer) == place.SameRack {
+			best = peer
+		}
+	}
+	return best, speed
+}
+
+// preferFaster moves a member to the front of an export ring, if it was heard to be clearly faster than the importer.
+func (s *Swarm) preferFaster(r ring, l *link) {
+	best, speed, equals := -1, min(l.up, l.down), 0
+	for at, peer := range r.peers {
+		c := &s.contacts[peer]
+		if s.now-c.speedAt > hearsayLasts || !slower(min(l.up, l.down), c.speed) || s.now < c.shunned || s.unwelcome(peer) || s.advice.Suspect(peer) {
+			continue
+		}
+		if slower(speed, c.speed) {
+			speed, equals = c.speed, 0
+		}
+		if !slower(c.speed, speed) {
+			if equals++; s.rand.IntN(equals) == 0 {
+				best = at
+			}
+		}
+	}
+	if best >= 0 {
+		peer := r.peers[best]
+		copy(r.peers[1:best+1], r.peers[:best])
+		r.peers[0] = peer
+	}
+}
+
+// trailsBy is how many seconds two near neighbours are both ahead. One alone could be a liar, or lucky.
+func (s *Swarm) trailsBy() float64 {
+	leads := s.leads()
+	if len(leads) < 2 {
+		return 0
+	}
+	return max(leads[len(leads)-2], 0)
+}
+
+// lags reports whether a member of this site is seconds behind this peer. Its uplink is then likely to be slow too.
+func (s *Swarm) lags(l *link) bool {
+	return !l.remote() && !l.open && -float64(l.stream.lead)*float64(s.job.Layout.PieceSize()) > farBehind.Seconds()*s.pulls.bestFed
+}
+
+// leads returns how many seconds each near neighbour of about this node's speed is ahead, in ascending order.
+// Members are ahead of followers by nature, so each goes by its own kind.
+func (s *Swarm) leads() (seconds []float64) {
+	for _, l := range s.links {
+		alike := !slower(s.flow.Down.Best, l.down)
+		if l.briefed && alike && s.isMember(l.peer) != s.view.Follows() && !l.remote() && s.flow.In.Rate > 0 {
+			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
+		}
+	}
+	slices.Sort(seconds)
+	return seconds
+}
