@@ -13,7 +13,7 @@ type Gauge struct {
 
 	total   int64   // bytes that have passed
 	samples []tally // of total, at the last few ticks
-	enough  int64   // bytes over which a rate is more than a burst
+	enough  int64   // bytes over which a rate is more than a burst. Once the first rate is known there is time for longer samples
 }
 
 type tally struct {
@@ -24,7 +24,7 @@ type tally struct {
 const (
 	shortestSample = 4 * step.TickEvery
 	longestSample  = 4 * time.Second
-	speedMemory    = 30 * time.Second
+	speedMemory    = 5 * time.Second
 )
 
 // Passed counts bytes that have crossed the link.
@@ -37,7 +37,7 @@ func (g *Gauge) measure(now, elapsed time.Duration, full bool) {
 	}
 	g.samples = append(g.samples, tally{now, g.total})
 	telling := func(from tally) bool {
-		return now-from.at >= longestSample || now-from.at >= shortestSample && g.total-from.bytes >= g.enough
+		return now-from.at >= longestSample || now-from.at >= shortestSample && g.total-from.bytes >= min(max(g.enough, g.total/4), 4*g.enough)
 	}
 	for len(g.samples) > 1 && telling(g.samples[1]) {
 		g.samples = g.samples[1:]
@@ -47,7 +47,7 @@ func (g *Gauge) measure(now, elapsed time.Duration, full bool) {
 	}
 	memory := speedMemory
 	if full {
-		memory = time.Second
+		memory = 2 * time.Second
 	}
 	if g.Rate > 0 {
 		g.Best = max(g.Best-(g.Best-g.Rate)*min(elapsed.Seconds()/memory.Seconds(), 1), g.Rate)

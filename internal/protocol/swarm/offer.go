@@ -39,6 +39,7 @@ func (s *Swarm) Export(i int) {
 	s.pulls.onward.Add(i)
 	s.uplink.noteRead(i)
 	if s.pulls.fresh.Add(i); s.relay.on {
+		s.relay.routed.Add(i)
 		s.relay.unsent = append(s.relay.unsent, i)
 	}
 	for _, l := range s.links {
@@ -115,7 +116,7 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	if l.remote() {
 		fresh = o.exporting && s.exportsTo(l).Has(i) && (l.open || !s.readIn(i, s.members[l.peer].Region))
 	}
-	if fresh && !s.relay.on {
+	if fresh && !s.relay.routed.Has(i) {
 		if o.fresh = append(o.fresh, i); l.remote() {
 			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
 			o.backlog++

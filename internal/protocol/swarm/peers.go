@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/place"
+	"mete/internal/protocol/flow"
 	"mete/internal/wire"
 )
 
@@ -14,7 +15,8 @@ import (
 // introduce their fastest neighbours to each other, and each adds a few links to the best that it hears of.
 
 const (
-	// wantedSupply is how many times over the near neighbours' uplinks should cover a member's downlink. The rings give eight.
+	// wantedSupply is how many times over the near neighbours' uplinks should cover a member's downlink. The rings give about eight,
+	// which is what a member asks for once it trails its equals.
 	wantedSupply = 5.0
 	maxExtra     = 12
 	// hearsayLasts is how long a speed that was heard of stands.
@@ -88,17 +90,22 @@ func (s *Swarm) tendExtras() {
 			supply, fastest = supply+min(up/own, 1), max(fastest, min(up, cmp.Or(l.down, up)))
 		}
 	}
-	if !s.speeds.uneven || s.Furthest()*8 > s.view.Pieces()*7 {
+	wanted := 0.0
+	if s.trailsBy() > farBehind.Seconds() && !s.flow.Full() && s.flow.QueueIn() < flow.Bloated/4 {
+		wanted = usualLinks
+	} else if !s.speeds.uneven || s.Furthest()*8 > s.view.Pieces()*7 {
 		return
+	} else if slices.ContainsFunc(s.links, s.weak) {
+		wanted = wantedSupply
 	}
 	s.heardOf = slices.DeleteFunc(s.heardOf, func(peer int) bool { return s.now-s.contacts[peer].speedAt > hearsayLasts })
 	for dials := 0; extras+s.dials < maxExtra && dials < 2; dials++ {
 		peer, speed := s.bestStranger()
-		if peer < 0 || supply >= wantedSupply && !slower(fastest, speed) || !slices.ContainsFunc(s.links, s.weak) && !slower(fastest, speed) || !s.dial(peer) {
+		if peer < 0 || supply > wanted-0.5 && !(s.flow.Full() && slower(fastest, speed)) || !s.dial(peer) {
 			return
 		}
 		s.contacts[peer].extra = s.now + lease
-		supply, fastest = supply+min(speed/own, 1), max(fastest, speed)
+		supply, fastest = supply+min(cmp.Or(speed, own)/own, 1), max(fastest, speed)
 	}
 }
 

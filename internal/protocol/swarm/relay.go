@@ -17,7 +17,8 @@ type relay struct {
 	on     bool       // it has carriers take them further
 	thin   bool       // and has uplink for nothing else; see wire.Heartbeat
 	unsent []int      // while on, the exports that no carrier has been given
-	sent   bitset.Set // the exports that some neighbour has fetched
+	sent   bitset.Set // the exports that have left for another site, or for anywhere if there is only one
+	routed bitset.Set // the exports that go by a carrier
 }
 
 // carrier reports whether a neighbour would pass a piece on sooner than this member can. A follower exports nothing.
@@ -46,8 +47,8 @@ func (s *Swarm) carry(l *link, i int) {
 	}
 }
 
-func (s *Swarm) noteSent(i int) {
-	if s.pulls.fresh.Has(i) {
+func (s *Swarm) noteSent(l *link, i int) {
+	if s.pulls.fresh.Has(i) && (l.remote() || s.OneSite()) {
 		s.relay.sent.Add(i)
 	}
 }
@@ -76,26 +77,21 @@ func (s *Swarm) setRelay(on bool) {
 	for _, l := range s.links {
 		s.takeBack(l)
 	}
-	unsent := r.unsent
+	moved := r.unsent
 	if r.unsent = nil; on {
-		unsent = slices.AppendSeq(slices.Collect(s.pulls.fresh.All()), s.pulls.imported.All())
-		r.unsent = slices.DeleteFunc(slices.Collect(s.pulls.fresh.All()), func(i int) bool { return r.sent.Has(i) && s.OneSite() })
-		s.pulls.imported = bitset.New(s.view.Pieces())
+		moved = slices.DeleteFunc(slices.Collect(s.pulls.fresh.All()), func(i int) bool { return r.sent.Has(i) || r.routed.Has(i) })
+		r.unsent = slices.Clone(moved)
 	}
+	for _, i := range moved {
+		r.routed.Put(i, on)
+	}
+	s.beatAll()
 	for _, l := range s.links {
-		switch {
-		case !l.greeted:
-		case !on:
-			s.heartbeat(l, nil)
-			for _, i := range unsent {
-				s.queueOffer(l, i)
-			}
-		case l.offers.wide || l.offers.exporting:
-			s.tell(l)
-			s.sendHave(l, unsent, false)
-			fallthrough
-		default:
-			s.heartbeat(l, nil)
+		if on && (l.offers.wide || l.offers.exporting) {
+			s.sendHave(l, moved, false)
+		}
+		for n := 0; !on && n < len(moved); n++ {
+			s.queueOffer(l, moved[n])
 		}
 	}
 }

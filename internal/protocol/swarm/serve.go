@@ -30,7 +30,7 @@ func (s *Swarm) serve(l *link, i int) (ok bool) {
 		return true
 	}
 	s.uplink.noteAsked(l, i, s.now)
-	s.noteSent(i)
+	s.noteSent(l, i)
 	yields := !s.firstCopy(l, i) && (s.outranked(l) || s.uplink.pace.Strict)
 	s.out.Emit(step.Serve{Link: l.id, Piece: i, Check: wire.CheckOf(s.view.Root(i)), Yields: yields})
 	l.offers.carried, l.sent = s.now, l.sent+size
@@ -39,5 +39,5 @@ func (s *Swarm) serve(l *link, i int) (ok bool) {
 
 // firstCopy reports whether a neighbour is to take a piece on to others, who cannot have it sooner.
 func (s *Swarm) firstCopy(l *link, i int) bool {
-	return slices.Contains(l.offers.entrusted, i) || l.remote() && l.offers.exporting && !s.relay.on && s.exportsTo(l).Has(i)
+	return slices.Contains(l.offers.entrusted, i) || l.remote() && l.offers.exporting && !s.relay.routed.Has(i) && s.exportsTo(l).Has(i)
 }

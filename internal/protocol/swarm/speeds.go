@@ -79,8 +79,8 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	}
 	ranked := slices.ContainsFunc(s.links, func(l *link) bool { return s.asks(l) && s.outranked(l) })
 	v.uneven = v.uneven || ranked
-	slow := s.flow.Full() && slower(own, v.top)
-	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked, Awaited: slow || s.reading.behind, Reading: s.reading.behind})
+	slow, behind := s.flow.Full() && slower(own, v.top), s.flow.Full() && s.reading.behind
+	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked, Awaited: slow || behind, Reading: behind})
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
 		s.out.Emit(pace)
