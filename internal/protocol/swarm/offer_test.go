@@ -49,6 +49,7 @@ func TestALongListOfOffersWaitsForRoomAndArrivesWhole(t *testing.T) {
 				s.out.Reset()
 				return frames
 			}
+			s.relay.routed = bitset.New(pieces)
 			begin(s, l)
 			s.tell(l)
 			s.offered.Remove(pieces - 1) // before its turn

@@ -115,6 +115,9 @@ func seconds(bytes, rate float64) time.Duration {
 
 // tellSpeeds fills in a heartbeat.
 func (s *Swarm) tellSpeeds(l *link, m *wire.Speeds) {
+	if s.view.Complete() && !s.flow.Narrow() { // it has no deadline left, and reads for nobody
+		return
+	}
 	l.told = s.flow.Down.Best
 	m.Down, m.Up, m.Queue = int64(s.flow.Down.Best), int64(s.flow.Uplink()), int(min(s.flow.QueueIn(), time.Second).Microseconds())
 	m.Got, m.Full, m.Relays, m.Due = l.came, s.flow.Full(), s.relay.on, int(s.price().Milliseconds())
