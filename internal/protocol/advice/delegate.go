@@ -86,9 +86,9 @@ func (a *Advisor) Reclaim(pieces []int) {
 	a.queue, a.blocked, a.stale = append(a.queue, duties...), true, true
 }
 
-// room is how many more pieces this peer may adopt: what its credit covers beyond its duties.
+// roomToAdopt is how many more pieces this peer may adopt: what its credit covers beyond its duties.
 // Where peers may lie it is a quarter of a share at most, which leaves enough for a job with all f dead.
-func (a *Advisor) room() float64 {
+func (a *Advisor) roomToAdopt() float64 {
 	if a.job.Rule.Signed() || !a.started {
 		return 0
 	}
@@ -102,7 +102,7 @@ func (a *Advisor) room() float64 {
 
 // Obliged is how much of its room for adopted pieces this peer has used, from 0 to 1.
 func (a *Advisor) Obliged() float64 {
-	if room := a.room(); room >= 1 {
+	if room := a.roomToAdopt(); room >= 1 {
 		return float64(a.favours) / (float64(a.favours) + room)
 	}
 	return 1
@@ -110,7 +110,7 @@ func (a *Advisor) Obliged() float64 {
 
 // Adopt puts a neighbour's pieces before this peer's own duties, and reports false if there is no room for them.
 func (a *Advisor) Adopt(pieces []int) bool {
-	if float64(len(pieces)) > a.room() {
+	if float64(len(pieces)) > a.roomToAdopt() {
 		return false
 	}
 	var duties []duty
