@@ -198,7 +198,7 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 func (j *Judge) weighUnderSeal(file int, f Fact, rel relation, c checks) (v Verdict) {
 	why, void := f.Why, j.void(f)
 	if j.job.Rule == job.Direct {
-		if why.Kind != Read || void || why.Guessed && !c.proved {
+		if why.Kind != Read || void { // a read that was only guessed to be of this file will do, once the table has its hash
 			return v
 		} else if c.proved {
 			return Verdict{Standing: Settled, Confirmed: true}
