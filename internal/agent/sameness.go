@@ -14,34 +14,47 @@ import (
 
 // This file tells whether two versions hold the same release.
 
-// sameRelease reports whether two finished versions count as one for --keep. They do if they hold the same data,
+// sameRelease returns the test of whether two finished versions count as one for --keep. They do if they hold the same data,
 // or differ only in what a seal has told of one of them: modes, links and hidden files.
-func (s *versions) sameRelease(ctx context.Context, a, b version) bool {
-	if alike := s.alike(ctx, a, b); alike || a.data == b.data {
-		return alike
+// It reads each version's records once, since an age may keep thousands, and all are compared with each other.
+func (s *versions) sameRelease(ctx context.Context) func(a, b version) bool {
+	digest, tells := remembered(func(v version) string { return s.digest(ctx, v) }), remembered(s.tells)
+	return func(a, b version) bool {
+		if alike := a == b || digest(a) != "" && digest(a) == digest(b) && s.sameEntries(a, b, false); alike || a.data == b.data {
+			return alike
+		}
+		return tells(a).known && tells(b).known && tells(a) != tells(b) && s.sameData(a, b)
 	}
-	return s.sealApart(a, b)
 }
 
-// sealApart reports whether two versions differ only in what a seal has told of one of them.
-func (s *versions) sealApart(a, b version) bool {
-	tellsA, err1 := s.tells(a)
-	tellsB, err2 := s.tells(b)
-	if err1 != nil || err2 != nil || tellsA == tellsB {
-		return false
+func remembered[T any](find func(version) T) func(version) T {
+	known := map[version]T{}
+	return func(v version) T {
+		value, ok := known[v]
+		if !ok {
+			value = find(v)
+			known[v] = value
+		}
+		return value
 	}
+}
+
+// sameData reports whether two versions differ at most in what a seal has told of one of them.
+func (s *versions) sameData(a, b version) bool {
 	one, _, _, err1 := depot.Stored(s.path(a))
 	other, _, _, err2 := depot.Stored(s.path(b))
 	return err1 == nil && err2 == nil && depot.SameData(one.Files, other.Files)
 }
 
-// tells says whether a version has what a seal can add to it.
-func (s *versions) tells(v version) (has struct{ seal, modes bool }, err error) {
+// told says whether a version has what a seal can add to it, if its record can be read.
+type told struct{ known, seal, modes bool }
+
+func (s *versions) tells(v version) told {
 	outline, err := depot.ReadOutline(s.path(v))
-	if err == nil {
-		has.seal, has.modes = len(outline.SealPages) > 0, outline.MayList(hasMode)
+	if err != nil {
+		return told{}
 	}
-	return has, err
+	return told{true, len(outline.SealPages) > 0, outline.MayList(hasMode)}
 }
 
 func hasMode(f dataset.File) bool { return f.Mode.Perm() != 0 }

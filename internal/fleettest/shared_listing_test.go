@@ -1,8 +1,12 @@
 package fleettest
 
 import (
+	"crypto/rand"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mete/internal/source/rest"
 )
 
 const manyFolders = 60
@@ -23,11 +29,22 @@ type listingMeter struct {
 	before atomic.Pointer[func(reader string, w http.ResponseWriter, r *http.Request, vault http.Handler) bool]
 }
 
+// marked returns some flags, and the one that names the marker.
+func marked(flags ...string) []string { return append([]string{"--marker", "READY"}, flags...) }
+
+// markNew writes the marker of a new release.
+func markNew(f *Fleet) { f.Vault.Put("READY", []byte(rand.Text())) }
+
+func sealBeside(f *Fleet) {
+	f.Mete("seal", f.Vault.URL("publisher"), "--out", filepath.Join(f.Dir, DataName, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "3")
+}
+
 // manyFoldersTree publishes a tree that is large enough for its listing to be shared.
 func manyFoldersTree(f *Fleet) *listingMeter {
 	for n := range manyFolders {
 		f.Vault.Put(fmt.Sprintf("d%02d/f", n), Chunks(1, fmt.Sprint(n)))
 	}
+	markNew(f)
 	m := &listingMeter{byReader: map[string]int{}}
 	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
 		reader, _, _ := r.BasicAuth()
@@ -80,6 +97,8 @@ func TestAFewNodesListForTheFleet(t *testing.T) {
 		flags                    []string
 	}{
 		{"crashes only", 5, 2, 1, nil},
+		{"no marker", 3, 0, 3, nil},
+		{"a seal beside the data", 3, 0, 1, nil},
 		{"no roster", 0, 6, 1, []string{"--members", "3"}},
 		{"a selection", 4, 0, 1, []string{"--exclude", "d07/**"}},
 		{"one more than may lie", 8, 1, 3, []string{"--faults", "byzantine", "--beta", "0.25"}},
@@ -92,6 +111,12 @@ func TestAFewNodesListForTheFleet(t *testing.T) {
 					nodes = f.Joiners(c.followers)
 				} else if c.followers > 0 {
 					nodes = slices.Concat(nodes, f.Followers(c.followers))
+				}
+				if c.name == "a seal beside the data" {
+					sealBeside(f)
+					m.takeListers()
+				} else if c.name != "no marker" {
+					c.flags = marked(c.flags...)
 				}
 				nodes.Get(c.flags...)
 				if nodes.Await(DoneEvent); slices.Contains(c.flags, "--exclude") {
@@ -110,25 +135,23 @@ func TestAFewNodesListForTheFleet(t *testing.T) {
 func TestAgentsShareTheListingOfEachChange(t *testing.T) {
 	Run(t, 5, func(f *Fleet) {
 		m := manyFoldersTree(f)
-		f.Vault.Put("READY", []byte("monday"))
 		f.Peers.Agent("--marker", "READY", "--every", "10m")
 		f.Peers.AwaitCurrent()
 		m.soleLister(f)
 		monday := f.Vault.Sum()
 		f.Vault.Put("d31/f", Chunks(2, "tuesday"))
 		f.Must(os.RemoveAll(filepath.Join(f.Dir, DataName, "d32")))
-		f.Vault.Put("READY", []byte("tuesday"))
+		markNew(f)
 		f.Peers.AwaitCurrent(monday)
 		m.soleLister(f)
 	})
 }
 
-// Nothing but the order of events shows this change: it is deep in the tree, and older than the newest file.
+// Nothing but the order of events shows this change: it is deep in the tree, and its publisher has left the marker alone.
 func TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
 		m := manyFoldersTree(f)
-		f.Vault.Put("z", Chunks(1, "newest"))
-		f.Peers.Get()
+		f.Peers.Get(marked()...)
 		f.Peers.AwaitExit(0)
 		lister, others := m.soleLister(f)
 
@@ -143,10 +166,11 @@ func TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore(t *testing.
 			once.Do(func() { close(seen); <-resume })
 			return true
 		})
-		lister.Get()
+		markNew(f)
+		lister.Get(marked()...)
 		<-seen
 		f.Vault.Put("d31/new", Chunks(1, "new"))
-		others.Get()
+		others.Get(marked()...)
 		time.Sleep(2 * time.Second)
 		close(resume)
 		others.AwaitDone()
@@ -165,10 +189,11 @@ func TestAListerThatFailsCostsOnlyTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			Run(t, 4, func(f *Fleet) {
 				m := manyFoldersTree(f)
-				f.Peers.Get("--beta", "0.25")
+				f.Peers.Get(marked("--beta", "0.25")...)
 				f.Peers.AwaitExit(0)
 				lister, others := m.soleLister(f)
 				f.Vault.Put("d31/f", Chunks(2, "tuesday"))
+				markNew(f)
 				m.intercept(func(reader string, w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
 					if reader != lister.Name || !strings.HasSuffix(r.URL.Path, "/d40/") {
 						return false
@@ -176,7 +201,7 @@ func TestAListerThatFailsCostsOnlyTime(t *testing.T) {
 					fail(f, lister, w, r)
 					return true
 				})
-				f.Peers.Get("--beta", "0.25")
+				f.Peers.Get(marked("--beta", "0.25")...)
 				others.AwaitDone()
 				if listers := slices.DeleteFunc(m.takeListers(), func(name string) bool { return name == lister.Name }); len(listers) != 1 {
 					f.Errorf("in its place the tree was listed by %v, and not by one node", listers)
@@ -205,7 +230,7 @@ func TestNoLiarDecidesAListing(t *testing.T) {
 			Run(t, 4, func(f *Fleet) {
 				m := manyFoldersTree(f)
 				m.hideFrom(f, f.Peers[liar].Name)
-				f.Peers.Get("--faults", "byzantine", "--beta", "0.25")
+				f.Peers.Get(marked("--faults", "byzantine", "--beta", "0.25")...)
 				Peers(slices.Delete(slices.Clone(f.Peers), liar, liar+1)).AwaitDone()
 			})
 		})
@@ -215,34 +240,77 @@ func TestNoLiarDecidesAListing(t *testing.T) {
 func TestAFileThatANodeIsStillServedDoesNotLeaveOnAnothersWord(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		m := manyFoldersTree(f)
-		f.Peers.Get("--beta", "0.25")
+		f.Peers.Get(marked("--beta", "0.25")...)
 		f.Peers.AwaitExit(0)
 		lister, others := m.soleLister(f)
 		m.hideFrom(f, lister.Name)
-		f.Peers.Get("--beta", "0.25")
+		markNew(f)
+		f.Peers.Get(marked("--beta", "0.25")...)
 		others.AwaitDone()
 	})
 }
 
-func TestAnAgentThatSeesAPageOtherwiseListsForItself(t *testing.T) {
-	Run(t, 4, func(f *Fleet) {
-		m := manyFoldersTree(f)
-		f.Peers.Agent("--beta", "0.25", "--every", "24h", "--settle", "0s")
-		f.Peers.AwaitCurrent()
-		lister, others := m.soleLister(f)
-		for _, p := range f.Peers { // they now check their pages so often that the meter could not tell who lists
-			p.Stop()
-			p.Agent("--beta", "0.25", "--every", "10s", "--settle", "0s")
+func TestAListerWhoseMirrorIsBehindMisleadsNobody(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		flags       []string
+		first, next func(*Fleet) // end the two releases
+		arrived     string       // a file of the second that the mirror has
+	}{
+		{"no marker", nil, markNew, func(*Fleet) {}, ""},
+		{"a new marker", marked(), markNew, markNew, ""},
+		{"a marker that is left alone", marked(), markNew, func(*Fleet) {}, ""},
+		{"a new seal", nil, sealBeside, sealBeside, ""},
+		{"a new seal that has overtaken its data", []string{"--skip-unfit-seal"}, sealBeside, sealBeside, ".mete.seal"},
+	} {
+		for lagging := range 3 {
+			t.Run(fmt.Sprint(c.name, "/p", lagging), func(t *testing.T) {
+				Run(t, 3, func(f *Fleet) {
+					m, flags := manyFoldersTree(f), append([]string{"--beta", "0.34"}, c.flags...)
+					f.Vault.Put("z/newest", nil) // so that the newest file is not what tells the releases apart
+					f.Must(os.Chtimes(filepath.Join(f.Dir, DataName, "z/newest"), time.Time{}, time.Now().Add(time.Hour)))
+					c.first(f)
+					f.Peers.Get(flags...)
+					f.Peers.AwaitExit(0)
+					mirror := m.freezeFor(f, f.Peers[lagging].Name, c.arrived)
+					f.Vault.Put("d31/deep/new", Chunks(1, "tuesday"))
+					c.next(f)
+					mirror.Store(true)
+					f.Peers.Get(flags...)
+					Peers(slices.Delete(slices.Clone(f.Peers), lagging, lagging+1)).AwaitDone()
+				})
+			})
 		}
-		monday := f.Vault.Sum()
-		f.Must(os.Rename(filepath.Join(f.Dir, DataName, "d31"), filepath.Join(f.Dir, "d31")))
-		f.Must(os.Mkdir(filepath.Join(f.Dir, DataName, "d31"), 0o755))
-		m.hideFrom(f, lister.Name)
-		f.Peers.AwaitCurrent(monday)
-		tuesday := f.Vault.Sum()
-		f.Must(os.Rename(filepath.Join(f.Dir, "d31", "f"), filepath.Join(f.Dir, DataName, "d31", "f")))
-		others.AwaitCurrent(tuesday)
+	}
+}
+
+// freezeFor records what the vault says of the folder d31, the marker and the seal. Once the result is set, one reader gets that in place of
+// the present answers, but for the file that has arrived.
+func (m *listingMeter) freezeFor(f *Fleet, behind, arrived string) *atomic.Bool {
+	answers, frozen := map[string]*httptest.ResponseRecorder{}, new(atomic.Bool)
+	top, err := url.Parse(f.Vault.URL(behind))
+	f.Must(err)
+	for name, method := range map[string]string{"d31/": "GET", "READY": "HEAD", ".mete.seal": "HEAD"} {
+		r := httptest.NewRequest(method, top.Path+name, nil)
+		r.SetBasicAuth(behind, password)
+		r.Header.Set("Accept", "application/json")
+		if name != arrived {
+			answers[method+r.URL.Path] = httptest.NewRecorder()
+			f.Vault.inner.ServeHTTP(answers[method+r.URL.Path], r)
+		}
+	}
+	m.intercept(func(reader string, w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		old := answers[r.Method+r.URL.Path]
+		if reader != behind || old == nil || !frozen.Load() {
+			return false
+		}
+		maps.Copy(w.Header(), old.Header())
+		w.Header().Del(rest.EchoHeader)
+		w.WriteHeader(old.Code)
+		w.Write(old.Body.Bytes())
+		return true
 	})
+	return frozen
 }
 
 func TestANewcomerFindsTheFewThatHaveTheData(t *testing.T) {

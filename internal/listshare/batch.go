@@ -29,6 +29,7 @@ const (
 type offer struct {
 	key     dataset.Hash
 	wanted  func(name string) bool
+	marker  string
 	earlier dataset.Hash // as for backend.WithEarlierWalk
 }
 
@@ -175,11 +176,12 @@ var (
 func (l *lister) run(ctx context.Context, b *batch) {
 	defer b.stop()
 	var listing source.Listing
+	var seen signs
 	var encoded *body
 	err := backoff.Sleep(ctx, gathering)
 	if err == nil {
 		err = l.inTurn(ctx, func() (err error) {
-			listing, err = l.listFor(ctx, b)
+			listing, seen, err = l.listFor(ctx, b)
 			return err
 		})
 	}
@@ -187,7 +189,7 @@ func (l *lister) run(ctx context.Context, b *batch) {
 	wanted := b.askers > 0
 	l.mu.Unlock()
 	if err == nil && wanted && listing.Portable {
-		encoded, _ = encode(listing) // before the owner may change it; with no body, the askers hear that this node has failed
+		encoded, _ = encode(listing, seen) // before the owner may change it; with no body, the askers hear that this node has failed
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -204,21 +206,22 @@ func (l *lister) run(ctx context.Context, b *batch) {
 }
 
 // listFor closes a batch to newcomers, and then lists. It has the turn.
-func (l *lister) listFor(ctx context.Context, b *batch) (source.Listing, error) {
+// If other nodes wait, it also returns the signs that the tree had both before and after.
+func (l *lister) listFor(ctx context.Context, b *batch) (source.Listing, signs, error) {
 	l.mu.Lock()
 	rest := time.Until(l.restUntil)
 	l.mu.Unlock()
 	if err := backoff.Sleep(ctx, rest); err != nil {
-		return source.Listing{}, err
+		return source.Listing{}, signs{}, err
 	}
 	l.mu.Lock()
 	if l.next == b {
 		l.next = nil
 	}
-	owner, withdrawn := b.owner, l.offered == nil || l.offered.key != b.offer.key
+	owner, asked, withdrawn := b.owner, b.askers > 0, l.offered == nil || l.offered.key != b.offer.key
 	l.mu.Unlock()
 	if withdrawn { // the source watches what it listed last
-		return source.Listing{}, errWithdrawn
+		return source.Listing{}, signs{}, errWithdrawn
 	}
 	if owner == nil {
 		owner = backend.WithEarlierWalk(backend.WithWanted(context.Background(), b.offer.wanted), b.offer.earlier)
@@ -233,7 +236,18 @@ func (l *lister) listFor(ctx context.Context, b *batch) (source.Listing, error) 
 		defer l.mu.Unlock()
 		l.restUntil = time.Now().Add(min(time.Since(began), longestRest))
 	}()
-	return l.list(backend.WithRequestHook(listing, func() { l.requests.Add(1) }))
+	var before, after signs
+	if asked {
+		before, _ = askSigns(listing, l.source, b.offer.marker) // if it fails, they differ from any that would pin the listing
+	}
+	found, err := l.list(backend.WithRequestHook(listing, func() { l.requests.Add(1) }))
+	if asked && err == nil {
+		after, _ = askSigns(listing, l.source, b.offer.marker)
+	}
+	if before != after {
+		after = signs{}
+	}
+	return found, after, err
 }
 
 // done is closed when the batch has ended.

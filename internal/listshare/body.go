@@ -92,7 +92,7 @@ const (
 type head struct {
 	topMode, heads, hides         int64
 	complete, pastCaches, hasSeal bool
-	walk                          string
+	walk, marker, seal            string
 }
 
 func (r *record) fields(c *spool.Coder) {
@@ -107,14 +107,14 @@ func (r *record) fields(c *spool.Coder) {
 		c.Int(&h.heads)
 		c.Int(&h.hides)
 		c.Flags(&h.complete, &h.pastCaches, &h.hasSeal)
-		c.Text(&h.walk)
+		c.Text(&h.walk, &h.marker, &h.seal)
 	default:
 		c.Text(&r.text)
 	}
 }
 
-// encode returns the body of a Portable listing. Equal listings have equal bodies.
-func encode(l source.Listing) (*body, error) {
+// encode returns the body of a Portable listing, and of the signs that its maker saw. Equal listings have equal bodies.
+func encode(l source.Listing, seen signs) (*body, error) {
 	return newBody(func(to io.Writer) error {
 		return spool.Write(to, (*record).fields, func(yield func(record) bool) { // spool.Write takes every value
 			for _, f := range l.Files {
@@ -130,7 +130,8 @@ func encode(l source.Listing) (*body, error) {
 					yield(record{kind: int64(kind), text: text})
 				}
 			}
-			yield(record{kind: headRecord, head: head{int64(l.TopMode), int64(l.Heads), int64(l.Hides), l.Complete, l.PastCaches, l.HasSeal, string(l.Walk[:])}})
+			yield(record{kind: headRecord, head: head{int64(l.TopMode), int64(l.Heads), int64(l.Hides), l.Complete, l.PastCaches, l.HasSeal,
+				string(l.Walk[:]), string(seen.Marker[:]), string(seen.Seal[:])}})
 		})
 	})
 }
@@ -146,20 +147,22 @@ type decoder struct {
 }
 
 // decode returns the listing in a body. Its files have passed the checks that those of a vault must pass.
-func decode(from io.Reader) (l source.Listing, err error) {
+func decode(from io.Reader) (l source.Listing, seen signs, err error) {
 	d := decoder{others: spool.New((*record).fields)}
 	if err := spool.Read(from, (*record).fields, d.add); err != nil {
-		return l, fmt.Errorf("%w: %v", errMalformed, err)
+		return l, seen, fmt.Errorf("%w: %v", errMalformed, err)
 	} else if d.last.kind != headRecord {
-		return l, errMalformed
+		return l, seen, errMalformed
 	}
 	if l.Files, err = d.tree.Finish(); err != nil {
-		return l, fmt.Errorf("%w: %v", errMalformed, err)
+		return l, seen, fmt.Errorf("%w: %v", errMalformed, err)
 	}
 	h := d.last.head
 	l.TopMode, l.Heads, l.Hides = fs.FileMode(h.topMode), int(h.heads), backend.Hiding(h.hides)
 	l.Complete, l.PastCaches, l.HasSeal, l.Portable = h.complete, h.pastCaches, h.hasSeal, true
 	copy(l.Walk[:], h.walk)
+	copy(seen.Marker[:], h.marker)
+	copy(seen.Seal[:], h.seal)
 	pages := [...]*[]source.Page{pageRecord: &l.Pages, crowdRecord: &l.Crowds}
 	texts := [...]*[]string{gapRecord: &l.Gaps, mountRecord: &l.Mounts, deadLinkRecord: &l.DeadLinks}
 	err = d.others.Each(func(r record) error {
@@ -174,7 +177,7 @@ func decode(from io.Reader) (l source.Listing, err error) {
 		err = errMalformed
 	}
 	backend.ShareNames(l.Pages, l.Files)
-	return l, err
+	return l, seen, err
 }
 
 func (d *decoder) add(r record) error {

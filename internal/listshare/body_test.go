@@ -32,7 +32,7 @@ func sample() source.Listing {
 }
 
 func encoded(t testing.TB, l source.Listing) []byte {
-	b, err := encode(l)
+	b, err := encode(l, signs{Marker: dataset.Hash{3}, Seal: dataset.Hash{4}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,13 +44,13 @@ func encoded(t testing.TB, l source.Listing) []byte {
 func TestEveryPartOfAListingTravels(t *testing.T) {
 	want := sample()
 	// A listing with the first two is not Portable, and the rest are each node's own.
-	local := []string{"Lagging", "MayLag", "Origin", "LedAway", "Address", "Asked", "Disown"}
+	local := []string{"Lagging", "MayLag", "Origin", "LedAway", "Address", "Asked", "Disown", "NeedsSeal"}
 	for field, value := range reflect.ValueOf(want).Fields() {
 		if value.IsZero() != slices.Contains(local, field.Name) {
 			t.Errorf("decide whether %s travels between nodes; a guard may depend on it", field.Name)
 		}
 	}
-	if got, err := decode(bytes.NewReader(encoded(t, want))); err != nil || !reflect.DeepEqual(got, want) {
+	if got, seen, err := decode(bytes.NewReader(encoded(t, want))); err != nil || seen != (signs{dataset.Hash{3}, dataset.Hash{4}}) || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
 	}
 }
@@ -85,7 +85,7 @@ func TestAListingThatNoVaultCouldGiveIsRefused(t *testing.T) {
 	} {
 		l := sample()
 		spoil(&l)
-		if _, err := decode(bytes.NewReader(encoded(t, l))); !errors.Is(err, errMalformed) {
+		if _, _, err := decode(bytes.NewReader(encoded(t, l))); !errors.Is(err, errMalformed) {
 			t.Errorf("with %s, the error is %v", name, err)
 		}
 	}
@@ -95,7 +95,7 @@ func TestAListingThatIsCutShortIsRefused(t *testing.T) {
 	var cut bytes.Buffer
 	l := sample()
 	spool.Write(&cut, (*record).fields, slices.Values([]record{{kind: fileRecord, file: l.Files[0]}, {kind: pageRecord, page: l.Pages[0]}}))
-	if _, err := decode(&cut); !errors.Is(err, errMalformed) {
+	if _, _, err := decode(&cut); !errors.Is(err, errMalformed) {
 		t.Errorf("the error is %v", err)
 	}
 }
@@ -103,11 +103,11 @@ func TestAListingThatIsCutShortIsRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(encoded(f, sample()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		l, err := decode(bytes.NewReader(data))
+		l, _, err := decode(bytes.NewReader(data))
 		if err != nil {
 			return
 		}
-		if again, err := decode(bytes.NewReader(encoded(t, l))); err != nil || !reflect.DeepEqual(again, l) {
+		if again, _, err := decode(bytes.NewReader(encoded(t, l))); err != nil || !reflect.DeepEqual(again, l) {
 			t.Errorf("%+v comes back as %+v (%v)", l, again, err)
 		}
 	})

@@ -14,14 +14,14 @@ import (
 	"mete/internal/state"
 )
 
-// One URL may show two nodes different trees, through mirrors or through their credentials. So a node takes a listing
-// only if what it sees for itself bears that out, and never takes one again that the vault has contradicted since.
+// One URL may show two nodes different trees, through mirrors or through their credentials. So besides its witness, a node
+// samples a listing before it takes that, and never takes one again that the vault has contradicted since.
 
 // A note is what a node remembers of its listings between runs.
 type note struct {
 	Scope    string       // of the source
 	Disowned dataset.Hash // the digest of the last taken listing that the vault has contradicted
-	Newest   int64        // the latest ModTime in the last listing
+	Signs    signs        // as they were seen before the last listing of a large tree
 }
 
 var noteFile = state.Gob[note](state.Shared)
@@ -33,21 +33,22 @@ type takenListing struct {
 }
 
 var (
-	errDisowned  = errors.New("the vault has contradicted the listing that other nodes give")
-	errOlder     = errors.New("another node's listing seems older than this node's last")
-	errOtherView = errors.New("this node sees another tree than other nodes list")
+	errDisowned   = errors.New("the vault has contradicted the listing that other nodes give")
+	errOtherSigns = errors.New("another node's listing is of another marker or seal than this node sees")
+	errOtherView  = errors.New("this node sees another tree than other nodes list")
 )
 
 // take decodes a body, checks it against the vault, and has the source adopt it.
-func (s *Source) take(ctx context.Context, b *body) (l source.Listing, err error) {
+func (s *Source) take(ctx context.Context, b *body, own witness) (l source.Listing, err error) {
 	var known note
 	if s.changeNote(func(n *note) { known = *n }); b.digest == known.Disowned {
 		return l, errDisowned
 	}
-	if l, err = decode(b.reader()); err != nil {
+	var seen signs
+	if l, seen, err = decode(b.reader()); err != nil {
 		return l, err
-	} else if newestOf(ctx, l.Files).ModTime < known.Newest {
-		return l, errOlder
+	} else if seen != own.signs {
+		return l, errOtherSigns
 	} else if err := s.spotCheck(ctx, l); err != nil {
 		return l, err
 	}
@@ -60,7 +61,7 @@ func (s *Source) take(ctx context.Context, b *body) (l source.Listing, err error
 	})
 	if err == nil {
 		taken := &takenListing{b.digest, l.Pages}
-		l.Disown = func() { s.disown(b.digest) }
+		l.Disown, l.NeedsSeal = func() { s.disown(b.digest) }, own.bySeal
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.taken = taken
@@ -68,7 +69,7 @@ func (s *Source) take(ctx context.Context, b *body) (l source.Listing, err error
 	return l, err
 }
 
-// newestOf returns the wanted file that was written last. In a tree with a marker, that is the marker.
+// newestOf returns the wanted file that was written last.
 func newestOf(ctx context.Context, files []dataset.File) (newest dataset.File) {
 	for i := range files {
 		if f := &files[i]; f.Mode.IsRegular() && f.ModTime >= newest.ModTime && backend.Wanted(ctx, f.Name) {
@@ -109,16 +110,15 @@ func (s *Source) spotCheck(ctx context.Context, l source.Listing) error {
 	})
 }
 
-// noteListing follows each listing. keep says that the next may be taken from another node.
-func (s *Source) noteListing(ctx context.Context, l source.Listing, keep bool) {
+// noteListing follows each listing. own is nil if the node had no need of a witness.
+func (s *Source) noteListing(l source.Listing, own *witness) {
 	if l.Disown == nil {
 		s.mu.Lock()
 		s.taken = nil
 		s.mu.Unlock()
 	}
-	if keep {
-		newest := newestOf(ctx, l.Files).ModTime
-		s.changeNote(func(n *note) { n.Newest = newest })
+	if own != nil && own.signs != (signs{}) {
+		s.changeNote(func(n *note) { n.Signs = own.signs })
 	}
 }
 

@@ -32,6 +32,7 @@ type Fleet struct {
 	id      *fleet.Identity
 	network mesh.Network
 	region  string
+	marker  string
 	// votes is how many members must give the same listing. It is one more than may lie, so one of them is honest.
 	votes int
 }
@@ -39,17 +40,37 @@ type Fleet struct {
 // FleetOf returns nil if a node must list for itself: it is alone, or nothing bounds the number of liars.
 func FleetOf(peer node.Config, terms resolve.Terms) *Fleet {
 	id, err := peer.Identity()
-	if err != nil || terms.FaultsUnsaid || terms.Rule == job.Direct || peer.Roster.Seats == 0 && !peer.Follows() && len(peer.Roster.Peers) == 1 && !id.AdmitsOthers() {
+	votes := votesFor(terms, len(peer.Roster.Peers))
+	if err != nil || votes == 0 || len(peer.Roster.Peers) == 1 && !id.AdmitsOthers() {
 		return nil
 	}
-	f := &Fleet{roster: peer.Roster, id: id, network: peer.Network, region: peer.Place.Region, votes: 1}
-	if d := terms.Declaration; d.Byzantine {
-		if f.votes = d.MostLiars(len(peer.Roster.Peers)) + 1; d.Beta >= 0.5 || f.votes > min(mostVotes, len(peer.Roster.Peers)) {
-			return nil
-		}
-	}
-	return f
+	return &Fleet{roster: peer.Roster, id: id, network: peer.Network, region: peer.Place.Region, marker: terms.Marker, votes: votes}
 }
+
+// votesFor returns how many of a roster's members must give the same listing, or 0 if no number of them will do.
+func votesFor(terms resolve.Terms, members int) int {
+	switch d := terms.Declaration; {
+	case terms.FaultsUnsaid || terms.Rule == job.Direct:
+		return 0
+	case !d.Byzantine:
+		return 1
+	case d.Beta < 0.5 && d.MostLiars(members) < min(mostVotes, members):
+		return d.MostLiars(members) + 1
+	}
+	return 0
+}
+
+// Listers returns how many nodes make a listing if all start together and none fails. It returns 0 if each lists for itself.
+func Listers(l resolve.Listing, terms resolve.Terms, members, followers int) int {
+	votes := votesFor(terms, members)
+	if votes == 0 || !l.Portable || len(l.Pages)+l.Heads <= smallTree {
+		return 0
+	}
+	sets := max(divideUp(members, groupSize*votes), divideUp(members+followers, min(votes*askersPerVote, mostAskers)))
+	return min(sets*votes, members)
+}
+
+func divideUp(n, by int) int { return (n + by - 1) / by }
 
 // listers returns whom to ask for a key, best first. A node asks only those that rank above it, so the first lists for itself.
 // It also reports whether other nodes may ask this one.
@@ -90,9 +111,8 @@ func (f *Fleet) group() []int {
 			at = slices.Index(members, near[rand.IntN(len(near))])
 		}
 	}
-	size := groupSize * f.votes
-	groups := (len(members) + size - 1) / size
+	groups := divideUp(len(members), groupSize*f.votes)
 	n := at * groups / len(members)
-	start := func(group int) int { return (group*len(members) + groups - 1) / groups }
+	start := func(group int) int { return divideUp(group*len(members), groups) }
 	return members[start(n):start(n+1)]
 }

@@ -11,6 +11,7 @@
 //	ask.go        the asker's side of a call
 //	serve.go      the lister's side
 //	batch.go      one listing for all who wait for it
+//	witness.go    says on what evidence a node may take a listing
 //	check.go      holds a taken listing to what this node sees for itself
 //	body.go       encodes a listing, and checks it as it is decoded
 package listshare
@@ -34,6 +35,8 @@ import (
 const (
 	// smallTree is the most pages and HEADs of a tree that each node lists for itself, since asking would save little.
 	smallTree = 16
+	// TakersRequests is the most requests that a node makes to take a listing: those that show the tree to be large, and those that check the listing.
+	TakersRequests = 2*smallTree + 5
 	// A node that has found no lister waits so long for one to start, and then lists while it goes on asking.
 	startGrace = 500 * time.Millisecond
 	// A node waits so long for listers that neither answer nor refuse.
@@ -62,9 +65,11 @@ type Source struct {
 	lister *lister
 
 	// These belong to whoever has filled caller.
-	large    bool // the last listing was
-	unshared bool // the last listing was not Portable
-	unsteady int  // answers in a row that said so
+	large       bool   // the last listing was
+	unshared    bool   // the last listing was not Portable
+	unsteady    int    // answers in a row that said so
+	lookedSigns *signs // as they were in the note before the present look at the vault
+	marker      string // that of the last Fleet
 
 	mu    sync.Mutex
 	taken *takenListing // nil if this node made its last listing itself
@@ -99,53 +104,72 @@ func (s *Source) List(ctx context.Context) (l source.Listing, err error) {
 	case <-ctx.Done():
 		return l, ctx.Err()
 	}
-	f, offer := s.fleet.Load(), s.offerFor(ctx)
+	f := s.fleet.Load()
+	offer := s.offerFor(ctx, f)
 	s.lister.offer(offer, f)
-	if l, err = s.list(ctx, f, offer); err != nil {
+	var own *witness // nil until it is needed
+	if l, err = s.list(ctx, f, offer, func() witness {
+		if own == nil {
+			own = new(s.witness(ctx, offer.marker))
+		}
+		return *own
+	}); err != nil {
 		return l, err
 	}
 	s.large, s.unshared = len(l.Pages)+l.Heads > smallTree, !l.Portable
-	s.noteListing(ctx, l, offer != nil && f != nil && s.large)
+	s.noteListing(l, own)
 	return l, nil
 }
 
-func (s *Source) list(ctx context.Context, f *Fleet, offer *offer) (source.Listing, error) {
+func (s *Source) list(ctx context.Context, f *Fleet, offer *offer, witness func() witness) (source.Listing, error) {
 	if f == nil || offer == nil || s.unshared {
 		return s.lister.listNow(ctx)
 	}
 	if !s.large && backend.EarlierWalk(ctx) == (dataset.Hash{}) { // that is kept only of a large tree
-		if l, err := s.listIfSmall(ctx); err != errLarge {
+		if l, err := s.listIfSmall(ctx, func() bool { return witness().pins }); err != errLarge {
 			return l, err
 		}
 		s.large = true
+	} else if !witness().pins {
+		return s.lister.listNow(ctx)
 	}
 	listers, mayServe := f.listers(ctx, offer.key)
 	if mayServe && s.cfg.Open != nil {
 		defer s.cfg.Open()()
 	}
-	return s.askOrList(ctx, &search{fleet: f, host: s.cfg.Host, key: offer.key, listers: listers})
+	return s.askOrList(ctx, &search{fleet: f, host: s.cfg.Host, key: offer.key, listers: listers}, witness())
 }
 
 // offerFor describes the listing that a List under ctx makes. It returns nil if no other node could name the same.
-func (s *Source) offerFor(ctx context.Context) *offer {
+func (s *Source) offerFor(ctx context.Context, f *Fleet) *offer {
 	wanted, name := backend.WantedIn(ctx), backend.NameOfWanted(ctx)
+	if f != nil {
+		s.marker = f.marker
+	}
 	if wanted != nil && name == "" {
 		return nil
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %q", s.Source.Traits().Sharer.Scope(), name))
-	return &offer{key: key, wanted: wanted, earlier: backend.EarlierWalk(ctx)}
+	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", s.Source.Traits().Sharer.Scope(), name, s.marker))
+	return &offer{key: key, wanted: wanted, marker: s.marker, earlier: backend.EarlierWalk(ctx)}
 }
 
 var errLarge = errors.New("the tree is large")
 
-// listIfSmall gives up, with errLarge, after more requests than a small tree takes.
-func (s *Source) listIfSmall(ctx context.Context) (source.Listing, error) {
+// listIfSmall gives up, with errLarge, after more requests than a small tree takes, if mayTake then allows another node's listing.
+func (s *Source) listIfSmall(ctx context.Context, mayTake func() bool) (source.Listing, error) {
 	limited, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var requests atomic.Int64
+	decided := make(chan struct{})
 	l, err := s.lister.listNow(backend.WithRequestHook(limited, func() {
-		if requests.Add(1) > 2*smallTree {
-			stop(errLarge)
+		switch n := requests.Add(1); {
+		case n == 2*smallTree+1:
+			if mayTake() {
+				stop(errLarge)
+			}
+			close(decided)
+		case n > 2*smallTree:
+			<-decided
 		}
 	}))
 	if context.Cause(limited) == errLarge {
@@ -155,7 +179,7 @@ func (s *Source) listIfSmall(ctx context.Context) (source.Listing, error) {
 }
 
 // askOrList waits for the listers while enough of them are at work, and otherwise lists.
-func (s *Source) askOrList(ctx context.Context, search *search) (source.Listing, error) {
+func (s *Source) askOrList(ctx context.Context, search *search, own witness) (source.Listing, error) {
 	asking, stop := context.WithCancel(ctx)
 	news := make(chan progress)
 	var searcher sync.WaitGroup
@@ -163,26 +187,26 @@ func (s *Source) askOrList(ctx context.Context, search *search) (source.Listing,
 	defer searcher.Wait()
 	defer stop()
 
-	var own *waiter
-	defer func() { own.leave() }()
+	var mine *waiter
+	defer func() { mine.leave() }()
 	patience := time.NewTimer(silenceGrace)
 	defer patience.Stop()
 	for waitsForStart := false; ; {
 		select {
 		case <-ctx.Done():
 			return source.Listing{}, ctx.Err()
-		case <-own.done():
-			return own.result()
+		case <-mine.done():
+			return mine.result()
 		case <-patience.C:
-			if own == nil {
-				own = s.lister.joinAsOwner(ctx)
+			if mine == nil {
+				mine = s.lister.joinAsOwner(ctx)
 			}
 		case p := <-news:
 			switch p.stage {
 			case engaged:
 				patience.Stop()
-				own.leave()
-				own, waitsForStart = nil, false
+				mine.leave()
+				mine, waitsForStart = nil, false
 			case disengaged:
 				patience.Reset(silenceGrace)
 			case nobody:
@@ -191,7 +215,7 @@ func (s *Source) askOrList(ctx context.Context, search *search) (source.Listing,
 				}
 				waitsForStart = true
 			case ended:
-				if l, ok, err := s.conclude(ctx, p); ok {
+				if l, ok, err := s.conclude(ctx, p, own); ok {
 					return l, err
 				}
 				patience.Reset(0)
@@ -201,14 +225,14 @@ func (s *Source) askOrList(ctx context.Context, search *search) (source.Listing,
 }
 
 // conclude takes the outcome of a search. It reports false if this node must list for itself.
-func (s *Source) conclude(ctx context.Context, p progress) (l source.Listing, ok bool, err error) {
+func (s *Source) conclude(ctx context.Context, p progress, own witness) (l source.Listing, ok bool, err error) {
 	if p.err == errUnsteady && s.unsteady < mostUnsteady {
 		s.unsteady++
 		return l, true, p.err
 	}
 	if s.unsteady, err = 0, p.err; err == nil {
 		defer p.body.close()
-		l, err = s.take(ctx, p.body)
+		l, err = s.take(ctx, p.body, own)
 	}
 	if err != nil && err != errNoLister && ctx.Err() == nil {
 		s.cfg.Log.Info("listing the vault on this node", "why", err)

@@ -33,7 +33,9 @@ type view struct {
 	scope    string
 	files    atomic.Pointer[[]dataset.File]
 	unsteady atomic.Bool
-	listed   atomic.Int64 // times, to the end
+	// pagesDiffer is mostly off, so that no sample by chance hides what a test is about.
+	pagesDiffer atomic.Bool
+	listed      atomic.Int64 // times, to the end
 }
 
 func treeOf(versions ...string) *[]dataset.File {
@@ -47,12 +49,16 @@ func treeOf(versions ...string) *[]dataset.File {
 	return &files
 }
 
-func (v *view) Traits() backend.Traits     { return backend.Traits{Tree: true, Sharer: v} }
+func (v *view) Traits() backend.Traits     { return backend.Traits{Tree: true, OneState: true, Sharer: v} }
 func (v *view) Scope() string              { return v.scope }
 func (v *view) Adopt(backend.Listing) bool { return true }
 
-// Its pages show no difference, so that no sample by chance hides what a test is about.
-func (v *view) Peek(context.Context, backend.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }
+func (v *view) Peek(context.Context, backend.Page) (sum dataset.Hash, _ error) {
+	if v.pagesDiffer.Load() {
+		sum[0] = 1
+	}
+	return sum, nil
+}
 
 func (v *view) Stat(_ context.Context, f dataset.File, _ backend.StatOptions) (dataset.File, error) {
 	found, _ := dataset.Find(*v.files.Load(), f.Name)
@@ -112,7 +118,7 @@ func run(t *testing.T, count, votes int, test func(*testing.T, []*member)) {
 			must(t, os.MkdirAll(state.Dir(home), 0o700))
 			m.start(Config{Source: source.Over(m.view), Host: host, Home: home, Log: slog.New(slog.DiscardHandler)})
 			defer func() { m.Close() }()
-			above, _ := m.fleet.listers(t.Context(), m.offerFor(t.Context()).key)
+			above, _ := m.fleet.listers(t.Context(), m.offerFor(t.Context(), m.fleet).key)
 			members[len(above)] = m
 		}
 		var all sync.WaitGroup
@@ -163,7 +169,7 @@ func TestALiarCostsOnlyTime(t *testing.T) {
 		v := new(view)
 		v.files.Store(files)
 		l, _ := v.List(context.Background())
-		b, _ := encode(l)
+		b, _ := encode(l, signs{})
 		return b
 	}
 	offering := func(named, sent *[]dataset.File) func(context.Context, net.Conn, func(answer) bool) {
@@ -224,14 +230,12 @@ func TestANodeListsForItselfWhereItSeesAnotherTree(t *testing.T) {
 			asker.view.scope = "another"
 			asker.view.files.Store(treeOf("1"))
 		},
-		"another marker": func(_ *testing.T, _, asker *member) { asker.view.files.Store(newest("1", 99)) },
-		"a mirror that is behind this node's last listing": func(t *testing.T, lister, asker *member) {
-			later := append(*treeOf(), dataset.File{Name: "99/f", Size: 1, Version: "0", ModTime: 99})
-			lister.view.files.Store(&later)
-			asker.view.files.Store(&later)
-			asker.lists(t, time.Minute)
-			lister.view.files.Store(treeOf())
-			asker.start(asker.cfg)
+		"another newest file": func(_ *testing.T, _, asker *member) { asker.view.files.Store(newest("1", 99)) },
+		"a page that contradicts the listing": func(t *testing.T, _, asker *member) {
+			asker.view.files.Store(treeOf("1"))
+			asker.view.pagesDiffer.Store(true)
+			asker.Peek(t.Context(), backend.Page{Kind: backend.FolderPage, Name: "00/"})
+			asker.view.pagesDiffer.Store(false)
 		},
 		"a read that contradicts the listing": func(t *testing.T, _, asker *member) {
 			asker.view.files.Store(treeOf("1"))

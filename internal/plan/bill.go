@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/listshare"
 	"mete/internal/source"
 	"mete/internal/watch"
 )
@@ -86,11 +87,17 @@ func (q Question) bill(a asking, peers int) Bill {
 	return Bill{Lists: round(k * a.lists), Asks: round(k * a.others), FromAfar: round(k * a.bytes * q.abroad())}
 }
 
-// listing is what one peer asks before a job, with no earlier listing to go by.
-func (q Question) listing() asking {
+// listing is what one of so many nodes asks on average before a job, with no earlier listing to go by.
+func (q Question) listing(nodes int) asking {
 	lists, _ := watch.Rounds(q.Pages)
-	a := asking{others: float64(q.Heads) + 1} // and the seal
-	a.add(lists, 2)
+	part, walks := 1.0, 2.0
+	a := asking{others: 1} // for the seal
+	if q.Listers > 0 && q.Listers < nodes && len(lists) > 0 {
+		part, walks = float64(q.Listers)/float64(nodes), 3 // a lister walks once more, for those that ask late
+		a.add(lists[:1], float64(min(listshare.TakersRequests, 2*len(lists)+q.Heads)))
+	}
+	a.others += part * float64(q.Heads)
+	a.add(lists, part*walks)
 	return a
 }
 

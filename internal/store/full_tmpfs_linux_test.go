@@ -8,7 +8,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
-	"mete/internal/knownbug"
 )
 
 func TestAPieceThatWasGivenRoomOnTmpfsCanBeSaved(t *testing.T) {
@@ -29,12 +28,10 @@ func TestAPieceThatWasGivenRoomOnTmpfsCanBeSaved(t *testing.T) {
 	for paid < j.layout.Pieces() && s.MakeRoom(paid) == nil { // all are asked of the vault before any has come
 		paid++
 	}
-	var broken error
-	for piece := 0; piece < paid && broken == nil; piece++ {
-		broken = s.WritePiece(j.piece(piece), j.data(piece))
+	for piece := range paid {
+		must(t, s.WritePiece(j.piece(piece), j.data(piece)))
 	}
-	if !disk.Full(broken) {
-		must(t, broken)
+	if paid < 28 {
+		t.Errorf("only %d pieces of 512 KiB were given room in 16 MiB", paid)
 	}
-	knownbug.Expect(t, "full-tmpfs-passes-read-ceiling", broken)
 }

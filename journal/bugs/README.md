@@ -515,7 +515,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [full-disk-repair-destroys-edit](full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
 - [full-log-pipe-defeats-timeout](full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
 - [full-pipe-delays-stage-stop](full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
-- [full-tmpfs-passes-read-ceiling](full-tmpfs-passes-read-ceiling.md): On a tmpfs that is too small, a peer buys pieces that it cannot save (open)
+- [full-tmpfs-passes-read-ceiling](full-tmpfs-passes-read-ceiling.md): On a tmpfs that is too small, a peer buys pieces that it cannot save
 - [future-mtime-hangs-on-apache](future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
 - [gateway-clock-hides-overwrite](gateway-clock-hides-overwrite.md): A gateway whose clock was ahead let an overwrite blend
 - [get-ignores-single-files-marker](get-ignores-single-files-marker.md): `get` ignored a single file's marker

@@ -1,4 +1,4 @@
-# On a tmpfs that is too small, a peer buys pieces that it cannot save (open)
+# On a tmpfs that is too small, a peer buys pieces that it cannot save
 
 **Found by** a model tester, on [the fix for a full disk](full-disk-rebuys-small-files.md). Release dea0d410 has it too.
 
@@ -8,6 +8,6 @@ On ext4 it paid 10,000, or 124 more with files of 20 kB. No saved chunk was lost
 **Cause.** On tmpfs, `disk.allocate` reserves nothing for a file that is under a quarter of the free space, and does not add such files up. `Store.MakeRoom` still takes them for reserved.
 So the disk fills at a write, which stops the run at once.
 
-**Left.** No mend was tried. The holes of all open files could be counted against the free space.
+**Fix.** `MakeRoom` asks the file whether it has its blocks. The pieces of one that has not are counted against the free space, as those of small files and clones are.
 
-**Test.** `TestAPieceThatWasGivenRoomOnTmpfsCanBeSaved` in internal/store is expected to fail. It is skipped where it may not mount.
+**Test.** `TestAPieceThatWasGivenRoomOnTmpfsCanBeSaved` in internal/store fails without the fix. It is skipped where it may not mount.

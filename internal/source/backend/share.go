@@ -19,6 +19,14 @@ func (o Options) Scope() string {
 	return fmt.Sprintf("%q %v", o.Canonical, []bool{o.TrustCache, o.IgnoreETags, o.HangUpsDeny, o.NoLiars, o.SumsWaived, o.SkipUnusableKeys, o.AllowEmpty})
 }
 
+type relistKey struct{}
+
+// Relisting marks a List that only checks the one before it, within one look at the vault.
+func Relisting(ctx context.Context) context.Context { return context.WithValue(ctx, relistKey{}, true) }
+
+// Relists reports whether Relisting has marked ctx.
+func Relists(ctx context.Context) bool { return ctx.Value(relistKey{}) != nil }
+
 type requestHookKey struct{}
 
 // WithRequestHook has a listing made under ctx call hook before each of its later requests, from any goroutine. Repeats do not count.

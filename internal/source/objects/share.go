@@ -2,9 +2,17 @@ package objects
 
 import (
 	"fmt"
+	"net/url"
+	"strings"
 
 	"mete/internal/source/backend"
 )
+
+// hasOneState holds for Google's own endpoint, and for the primary one of an account at Azure. A secondary has a hyphen in its name.
+func hasOneState(endpoint *url.URL) bool {
+	account, atAzure := strings.CutSuffix(endpoint.Host, ".blob.core.windows.net")
+	return endpoint.Scheme == "https" && (endpoint.Host == "storage.googleapis.com" || atAzure && !strings.ContainsAny(account, "-."))
+}
 
 // sharer returns nil for a History, whose reads go by the commit that the node itself has listed.
 func (b *Bucket) sharer() backend.Sharer {
