@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/listshare"
 	"mete/internal/source"
 	"mete/internal/watch"
 )
@@ -94,7 +93,7 @@ func (q Question) listing(nodes int) asking {
 	a := asking{others: 1} // for the seal
 	if q.Listers > 0 && q.Listers < nodes && len(lists) > 0 {
 		part, walks = float64(q.Listers)/float64(nodes), 3 // a lister walks once more, for those that ask late
-		a.add(lists[:1], float64(min(listshare.TakersRequests, 2*len(lists)+q.Heads)))
+		a.add(lists[:1], float64(min(q.TakersRequests, 2*len(lists)+q.Heads)))
 	}
 	a.others += part * float64(q.Heads)
 	a.add(lists, part*walks)
