@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"mete/internal/backoff"
-	"mete/internal/dataset"
 	"mete/internal/mesh"
 	"mete/internal/source"
 )
@@ -38,10 +37,10 @@ var (
 
 // A search asks the listers for one listing.
 type search struct {
-	fleet   *Fleet
-	host    *mesh.Host
-	key     dataset.Hash
-	listers []mesh.Target // that are still worth asking, best first
+	fleet    *Fleet
+	host     *mesh.Host
+	question question
+	listers  []mesh.Target // that are still worth asking, best first
 
 	failures int
 }
@@ -194,7 +193,7 @@ func (s *search) ask(ctx context.Context, c *call, reports chan<- report) {
 		if c.isSelf = s.fleet.id.Is(*call.Callee); c.isSelf || call.Callee.Viewer || conn.ConnectionState().NegotiatedProtocol != protocol {
 			return nil
 		}
-		a, err := await(conn, s.key, limit, func() { say(report{answer: answer{Verdict: working}}) })
+		a, err := await(conn, s.question, limit, func() { say(report{answer: answer{Verdict: working}}) })
 		if err != nil {
 			return err
 		} else if a.Verdict != ready {
@@ -215,9 +214,9 @@ func (s *search) ask(ctx context.Context, c *call, reports chan<- report) {
 
 var errStalled = errors.New("the lister makes no requests")
 
-// await asks for a key, and returns the first answer that is not working. It calls begun at the first that is. limit ends the call.
-func await(conn io.ReadWriter, key dataset.Hash, limit *time.Timer, begun func()) (a answer, err error) {
-	if _, err := conn.Write(key[:]); err != nil {
+// await puts a question, and returns the first answer that is not working. It calls begun at the first that is. limit ends the call.
+func await(conn io.ReadWriter, q question, limit *time.Timer, begun func()) (a answer, err error) {
+	if err := binary.Write(conn, binary.BigEndian, q); err != nil {
 		return a, err
 	}
 	var moved time.Time

@@ -50,6 +50,7 @@ type lister struct {
 	credit   int    // of batches that nobody on this node waits for; it counts only if votes > 1
 	unshared bool   // the last listing was not Portable
 	askers   int
+	servers  dataset.Hash // as in the signs that this node asked for last
 	// next is the only batch that may be joined. It is set to nil before the batch makes its first request,
 	// so every node gets a listing that began after it asked.
 	next      *batch
@@ -98,6 +99,12 @@ func (l *lister) offer(o *offer, f *Fleet) {
 	}
 }
 
+func (l *lister) noteServers(servers dataset.Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.servers = servers
+}
+
 // inTurn calls work while nothing else changes what the source knows of the tree.
 func (l *lister) inTurn(ctx context.Context, work func() error) error {
 	select {
@@ -138,11 +145,11 @@ func (l *lister) joinAsOwner(ctx context.Context) *waiter {
 }
 
 // joinAsAsker waits for the next batch on behalf of another node. It returns nil, and the answer for that node, if it will not.
-func (l *lister) joinAsAsker(key dataset.Hash) (*waiter, verdict) {
+func (l *lister) joinAsAsker(q question) (*waiter, verdict) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case l.offered == nil || l.offered.key != key || l.life.Err() != nil || l.askers >= min(l.votes*askersPerVote, mostAskers):
+	case l.offered == nil || l.offered.key != q.Key || l.servers != q.Servers || l.life.Err() != nil || l.askers >= min(l.votes*askersPerVote, mostAskers):
 		return nil, declined
 	case l.unshared:
 		return nil, unshared
@@ -240,11 +247,12 @@ func (l *lister) listFor(ctx context.Context, b *batch) (source.Listing, signs, 
 	if asked {
 		before, _ = askSigns(listing, l.source, b.offer.marker) // if it fails, they differ from any that would pin the listing
 	}
-	found, err := l.list(backend.WithRequestHook(listing, func() { l.requests.Add(1) }))
+	traced, servers := traceServers(listing)
+	found, err := l.list(backend.WithRequestHook(traced, func() { l.requests.Add(1) }))
 	if asked && err == nil {
 		after, _ = askSigns(listing, l.source, b.offer.marker)
 	}
-	if before != after {
+	if before != after || servers() != after.Servers {
 		after = signs{}
 	}
 	return found, after, err

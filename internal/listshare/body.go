@@ -92,7 +92,7 @@ const (
 type head struct {
 	topMode, heads, hides         int64
 	complete, pastCaches, hasSeal bool
-	walk, marker, seal            string
+	walk, marker, seal, servers   string
 }
 
 func (r *record) fields(c *spool.Coder) {
@@ -107,7 +107,7 @@ func (r *record) fields(c *spool.Coder) {
 		c.Int(&h.heads)
 		c.Int(&h.hides)
 		c.Flags(&h.complete, &h.pastCaches, &h.hasSeal)
-		c.Text(&h.walk, &h.marker, &h.seal)
+		c.Text(&h.walk, &h.marker, &h.seal, &h.servers)
 	default:
 		c.Text(&r.text)
 	}
@@ -131,7 +131,7 @@ func encode(l source.Listing, seen signs) (*body, error) {
 				}
 			}
 			yield(record{kind: headRecord, head: head{int64(l.TopMode), int64(l.Heads), int64(l.Hides), l.Complete, l.PastCaches, l.HasSeal,
-				string(l.Walk[:]), string(seen.Marker[:]), string(seen.Seal[:])}})
+				string(l.Walk[:]), string(seen.Marker[:]), string(seen.Seal[:]), string(seen.Servers[:])}})
 		})
 	})
 }
@@ -163,6 +163,7 @@ func decode(from io.Reader) (l source.Listing, seen signs, err error) {
 	copy(l.Walk[:], h.walk)
 	copy(seen.Marker[:], h.marker)
 	copy(seen.Seal[:], h.seal)
+	copy(seen.Servers[:], h.servers)
 	pages := [...]*[]source.Page{pageRecord: &l.Pages, crowdRecord: &l.Crowds}
 	texts := [...]*[]string{gapRecord: &l.Gaps, mountRecord: &l.Mounts, deadLinkRecord: &l.DeadLinks}
 	err = d.others.Each(func(r record) error {

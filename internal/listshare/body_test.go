@@ -32,7 +32,7 @@ func sample() source.Listing {
 }
 
 func encoded(t testing.TB, l source.Listing) []byte {
-	b, err := encode(l, signs{Marker: dataset.Hash{3}, Seal: dataset.Hash{4}})
+	b, err := encode(l, signs{Marker: dataset.Hash{3}, Seal: dataset.Hash{4}, Servers: dataset.Hash{5}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +50,7 @@ func TestEveryPartOfAListingTravels(t *testing.T) {
 			t.Errorf("decide whether %s travels between nodes; a guard may depend on it", field.Name)
 		}
 	}
-	if got, seen, err := decode(bytes.NewReader(encoded(t, want))); err != nil || seen != (signs{dataset.Hash{3}, dataset.Hash{4}}) || !reflect.DeepEqual(got, want) {
+	if got, seen, err := decode(bytes.NewReader(encoded(t, want))); err != nil || seen != (signs{dataset.Hash{3}, dataset.Hash{4}, dataset.Hash{5}}) || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
 	}
 }

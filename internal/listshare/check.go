@@ -34,7 +34,7 @@ type takenListing struct {
 
 var (
 	errDisowned   = errors.New("the vault has contradicted the listing that other nodes give")
-	errOtherSigns = errors.New("another node's listing is of another marker or seal than this node sees")
+	errOtherSigns = errors.New("another node's listing is of another marker, seal or server than this node sees")
 	errOtherView  = errors.New("this node sees another tree than other nodes list")
 )
 

@@ -12,6 +12,7 @@
 //	serve.go      the lister's side
 //	batch.go      one listing for all who wait for it
 //	witness.go    says on what evidence a node may take a listing
+//	servers.go    tells whether two nodes are answered by the same server
 //	check.go      holds a taken listing to what this node sees for itself
 //	body.go       encodes a listing, and checks it as it is decoded
 package listshare
@@ -137,7 +138,7 @@ func (s *Source) list(ctx context.Context, f *Fleet, offer *offer, witness func(
 	if mayServe && s.cfg.Open != nil {
 		defer s.cfg.Open()()
 	}
-	return s.askOrList(ctx, &search{fleet: f, host: s.cfg.Host, key: offer.key, listers: listers}, witness())
+	return s.askOrList(ctx, &search{fleet: f, host: s.cfg.Host, question: question{offer.key, witness().Servers}, listers: listers}, witness())
 }
 
 // offerFor describes the listing that a List under ctx makes. It returns nil if no other node could name the same.

@@ -1,12 +1,14 @@
 package listshare
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,9 +32,11 @@ import (
 // A view is the tree as one node sees it. It has a folder for each file, and takes a second to list.
 type view struct {
 	backend.Backend
-	scope    string
-	files    atomic.Pointer[[]dataset.File]
-	unsteady atomic.Bool
+	scope string
+	// server answers it, unless it is a store with one state. walkServer, if set, answers for its folders.
+	server, walkServer string
+	files              atomic.Pointer[[]dataset.File]
+	unsteady           atomic.Bool
 	// pagesDiffer is mostly off, so that no sample by chance hides what a test is about.
 	pagesDiffer atomic.Bool
 	listed      atomic.Int64 // times, to the end
@@ -49,7 +53,9 @@ func treeOf(versions ...string) *[]dataset.File {
 	return &files
 }
 
-func (v *view) Traits() backend.Traits     { return backend.Traits{Tree: true, OneState: true, Sharer: v} }
+func (v *view) Traits() backend.Traits {
+	return backend.Traits{Tree: true, OneState: v.server == "", Sharer: v}
+}
 func (v *view) Scope() string              { return v.scope }
 func (v *view) Adopt(backend.Listing) bool { return true }
 
@@ -60,8 +66,25 @@ func (v *view) Peek(context.Context, backend.Page) (sum dataset.Hash, _ error) {
 	return sum, nil
 }
 
-func (v *view) Stat(_ context.Context, f dataset.File, _ backend.StatOptions) (dataset.File, error) {
-	found, _ := dataset.Find(*v.files.Load(), f.Name)
+type connTo struct {
+	net.Conn
+	server string
+}
+
+func (c connTo) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.server), Port: 443} }
+
+func answeredBy(ctx context.Context, server string) {
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && server != "" {
+		trace.GotConn(httptrace.GotConnInfo{Conn: connTo{server: server}})
+	}
+}
+
+func (v *view) Stat(ctx context.Context, f dataset.File, _ backend.StatOptions) (dataset.File, error) {
+	answeredBy(ctx, v.server)
+	found, ok := dataset.Find(*v.files.Load(), f.Name)
+	if !ok {
+		return f, backend.ErrNotFound
+	}
 	return found, nil
 }
 
@@ -74,6 +97,7 @@ func (v *view) Open(_ context.Context, f dataset.File, _, _ int64) (*backend.Ans
 
 func (v *view) List(ctx context.Context) (backend.Listing, error) {
 	l := backend.Listing{Files: slices.Clone(*v.files.Load()), Complete: true, Portable: true}
+	answeredBy(ctx, cmp.Or(v.walkServer, v.server))
 	for _, f := range l.Files {
 		if err := backend.Persist(ctx, func() error { return backoff.Sleep(ctx, time.Second/time.Duration(len(l.Files))) }); err != nil {
 			return l, err
@@ -150,7 +174,7 @@ func (m *member) lists(t *testing.T, within time.Duration) (itself bool) {
 	defer cancel()
 	l, err := m.List(ctx)
 	if must(t, err); !slices.Equal(l.Files, *m.view.files.Load()) {
-		t.Fatal("it has taken a wrong listing")
+		t.Error("it has taken a wrong listing")
 	}
 	return l.Disown == nil
 }
@@ -159,7 +183,7 @@ func (m *member) lists(t *testing.T, within time.Duration) (itself bool) {
 func (m *member) lie(do func(ctx context.Context, conn net.Conn, send func(answer) bool)) {
 	m.cfg.Host.Handle(protocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
 		from.Detach()
-		io.CopyN(io.Discard, conn, int64(len(dataset.Hash{})))
+		io.CopyN(io.Discard, conn, int64(binary.Size(question{})))
 		do(ctx, conn, func(a answer) bool { return binary.Write(conn, binary.BigEndian, a) == nil })
 	})
 }
@@ -250,6 +274,30 @@ func TestANodeListsForItselfWhereItSeesAnotherTree(t *testing.T) {
 				}
 				differ(t, members[0], members[1])
 				members[1].lists(t, time.Minute)
+			})
+		})
+	}
+}
+
+func TestAMirrorWhoseMarkerHasOvertakenItsDataMisleadsOnlyItsOwnReaders(t *testing.T) {
+	const behind, whole = "192.0.2.1", "192.0.2.2"
+	for name, first := range map[string][2]string{"for all requests": {behind, ""}, "for the walk alone": {whole, behind}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, 1, func(t *testing.T, members []*member) {
+				var all sync.WaitGroup
+				for n, m := range members {
+					m.fleet.marker, m.view.server = "00/f", whole
+					if m.view.files.Store(treeOf(`"new marker"`, "new data")); n == 0 {
+						m.view.server, m.view.walkServer = first[0], first[1]
+						m.view.files.Store(treeOf(`"new marker"`))
+					}
+					all.Go(func() {
+						if itself := m.lists(t, time.Minute); n == 2 && itself && first[0] == behind {
+							t.Error("it took no listing from the node that has the same server")
+						}
+					})
+				}
+				all.Wait()
 			})
 		})
 	}

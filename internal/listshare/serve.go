@@ -15,7 +15,7 @@ import (
 
 // A call is no part of any job:
 //
-//	asker:  the key (32 bytes)
+//	asker:  a question
 //	lister: an answer at once, and one each second for as long as it is working
 //	asker:  after a ready answer, 1 byte if it wants the body
 //	lister: the body
@@ -45,6 +45,9 @@ const (
 	failed   // for any other reason, which the asker must find for itself
 )
 
+// A question names a listing, and the servers that it must come from.
+type question struct{ Key, Servers dataset.Hash }
+
 // An answer is what a lister sends, in binary.BigEndian.
 type answer struct {
 	Verdict  verdict
@@ -55,15 +58,15 @@ type answer struct {
 
 // serve is the mesh.Service for protocol.
 func (l *lister) serve(ctx context.Context, from mesh.Remote, conn net.Conn) {
-	var key dataset.Hash
-	if _, err := io.ReadFull(conn, key[:]); err != nil || from.Viewer {
+	var q question
+	if err := binary.Read(conn, binary.BigEndian, &q); err != nil || from.Viewer {
 		return
 	}
 	send := func(a answer) bool {
 		conn.SetWriteDeadline(time.Now().Add(silence))
 		return binary.Write(conn, binary.BigEndian, a) == nil
 	}
-	w, refusal := l.joinAsAsker(key)
+	w, refusal := l.joinAsAsker(q)
 	if w == nil {
 		send(answer{Verdict: refusal})
 		return

@@ -10,16 +10,18 @@ import (
 
 // A fresh listing shows what the lister's server has, and one URL may lead the lister to a mirror that is behind. So a node takes
 // a listing only on evidence of its own that the lister saw the same release: the store has one state for all its readers, or
-// the node sees a marker or a seal that it has not seen before, and the lister saw the same before and after it listed.
+// the node sees a marker or a seal that it has not seen before, and the same servers showed the lister the same before and after it listed.
 
 // signs are hashes of a tree's marker and seal, as one node is served them past any cache. Each is zero if there is none.
-type signs struct{ Marker, Seal dataset.Hash }
+// Servers is the sum of those that answered; see traceServers.
+type signs struct{ Marker, Seal, Servers dataset.Hash }
 
 // askSigns asks the vault for them. A store that has one state needs none.
 func askSigns(ctx context.Context, src source.Source, marker string) (found signs, err error) {
 	if src.Traits().OneState {
 		return found, nil
 	}
+	ctx, servers := traceServers(ctx)
 	src = src.With(source.StatOptions{PastCaches: true})
 	ask := func(stat func() (dataset.File, error)) (dataset.Hash, error) {
 		f, err := source.FollowUp(ctx, stat)
@@ -40,7 +42,7 @@ func askSigns(ctx context.Context, src source.Source, marker string) (found sign
 			return f, err
 		})
 	}
-	if err != nil {
+	if found.Servers = servers(); err != nil || found.Servers == (dataset.Hash{}) {
 		return signs{}, err
 	}
 	return found, nil
@@ -60,6 +62,7 @@ func (s *Source) witness(ctx context.Context, marker string) witness {
 	if err != nil {
 		return witness{}
 	}
+	s.lister.noteServers(found.Servers)
 	if s.lookedSigns == nil || !backend.Relists(ctx) {
 		s.changeNote(func(n *note) { s.lookedSigns = new(n.Signs) })
 	}
