@@ -20,7 +20,7 @@ audit() {
 	PATH=$PATH:/usr/sbin unshare $namespaces sh -c 'ip link set lo up && exec "$@"' - \
 		"$work/audit" run "$work/mete" "$fleets" "$@" || failed=1
 }
-audit --seed "$seed" --fleets 200 --weeks 40 --at-once "${AT_ONCE:-1200}" --every-fault
+audit --seed "$seed" --fleets 200 --weeks 40 --seasons 40 --at-once "${AT_ONCE:-1200}" --every-fault
 audit --seed $((seed + 1)) --fleets 1 --peers "$peers" # the checksum rule
 audit --seed $((seed + 4)) --fleets 1 --peers "$peers" # the crash rule
 # Most seeds have all liars behave alike. These are the first from 5000, under each rule, that mix them.

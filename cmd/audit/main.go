@@ -31,10 +31,10 @@ func main() {
 }
 
 type series struct {
-	program, folder                        string
-	first                                  uint64
-	fleets, weeks, variants, peers, atOnce int
-	keep, everyFault                       bool
+	program, folder                                 string
+	first                                           uint64
+	fleets, weeks, seasons, variants, peers, atOnce int
+	keep, everyFault                                bool
 
 	mu     sync.Mutex
 	failed int
@@ -63,6 +63,7 @@ func runCommand() *cobra.Command {
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
 	f.IntVar(&s.weeks, "weeks", 0, "how many more fleets, of 4 to 12 peers, play several nights under an operator's mishaps; each takes a minute or two")
+	f.IntVar(&s.seasons, "seasons", 0, "how many more fleets of agents follow a repository through publishes, rollbacks, roll-outs, rejected releases and holds, with followers that keep a part; each takes a minute or two")
 	f.IntVar(&s.variants, "variants", 0, "how many more fleets sync a tree from any kind of vault, with followers, seats, agents or 'mete stage'; power cuts and paths need root")
 	// Leaves every record to read, at a cost in disk that was not measured. Off, since one that passed is seldom wanted. Turn it on to
 	// study the checker. See journal/audit.md.
@@ -94,6 +95,9 @@ func (s *series) run(ctx context.Context) error {
 	}
 	for i := range uint64(s.weeks) {
 		long = append(long, audit.DrawWeek(s.first+i))
+	}
+	for i := range uint64(s.seasons) {
+		long = append(long, audit.DrawSeason(s.first+i))
 	}
 	var large []audit.Night
 	for i := range uint64(s.variants) {
@@ -136,13 +140,18 @@ func (s *series) run(ctx context.Context) error {
 			missing = append(missing, feature)
 		}
 	}
+	for _, feature := range audit.SeasonFeatures() {
+		if s.seasons > 0 && s.counts[feature] == 0 {
+			missing = append(missing, feature)
+		}
+	}
 	if s.failed > 0 {
-		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets+s.weeks+s.variants, s.folder)
+		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets+s.weeks+s.seasons+s.variants, s.folder)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fmt.Printf("all %d fleets kept every promise\n", s.fleets+s.weeks+s.variants)
+	fmt.Printf("all %d fleets kept every promise\n", s.fleets+s.weeks+s.seasons+s.variants)
 	if s.everyFault && len(missing) > 0 {
 		return fmt.Errorf("these were never staged: %s; run more fleets, where mounting is allowed; --weeks need FOLDER on a tmpfs, and --variants need it on a disk", strings.Join(missing, ", "))
 	}
@@ -153,6 +162,8 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 	began, folder := time.Now(), filepath.Join(s.folder, fmt.Sprintf("%d-of-%d", n.Seed, len(n.Peers)))
 	if n.Week != nil {
 		folder += "-week"
+	} else if n.Season != nil {
+		folder += "-season"
 	}
 	if n.Shape != "" {
 		folder += "-" + n.Form
@@ -170,7 +181,10 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 		}
 	}
 	shares := float64(verdict.MostReads) * (1 - n.Beta) * float64(len(n.Peers)) / float64(n.Chunks)
-	fmt.Printf("%v: %.0fs, at most %.1f shares\n", n, time.Since(began).Seconds(), shares)
+	if fmt.Printf("%v: %.0fs", n, time.Since(began).Seconds()); n.Season == nil {
+		fmt.Printf(", at most %.1f shares", shares)
+	}
+	fmt.Println()
 	for _, v := range verdict.Violations {
 		fmt.Printf("  BROKEN %d %v\n", n.Seed, v)
 	}

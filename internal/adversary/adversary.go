@@ -11,6 +11,7 @@
 //	knowledge.go  the truth, the forgeries, and where the liars stand in the orders
 //	rogue.go      hostile followers, which have no key
 //	sockets.go    Serve
+//	loans.go      how every liar on sockets answers a call for a loan
 //	raids.go      attacks below the protocol, which only Serve can stage
 //
 // Each of the other files is an attack, or a few of a kind.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mete/internal/fleet"
+	"mete/internal/lend"
 	"mete/internal/mesh"
 	"mete/internal/wire"
 )
@@ -32,6 +33,7 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 			return err
 		}
 		s.meshes[l.Peer] = m
+		m.Host().Handle(lend.Protocol, lendFalsely(m.Host()))
 	}
 	for _, m := range s.meshes {
 		m.Start()

@@ -31,31 +31,35 @@ func (a *actor) act(ctx context.Context) error {
 		}
 	}
 	for _, m := range a.Mishaps {
-		if m.Saving {
-			a.awaitSaving(ctx)
-		}
-		sleep(ctx, m.After)
-		if ctx.Err() != nil {
-			break
-		}
-		if m.Kind == "full-disk" && a.unmount == nil || slices.Contains(deviceMishaps, m.Kind) && a.device == nil {
-			m.Kind = "kill"
-		}
-		if m.Kind == dieIfSeated {
-			if a.Dead = a.member.Load() && a.spare.Add(-1) >= 0; !a.Dead {
-				continue
-			}
-		}
-		a.note(Entry{Kind: Fault, Text: m.Kind})
-		err := a.suffer(m.Kind, func() { sleep(ctx, m.For) })
-		if err == nil && !a.Dead && (a.process == nil || closed(a.exited)) {
-			err = a.Launch()
-		}
-		if err != nil {
+		if err := a.undergo(ctx, m); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// undergo waits for a mishap's time, stages it, and starts the peer again unless it is to stay dead.
+func (a *actor) undergo(ctx context.Context, m Mishap) error {
+	if m.Saving {
+		a.awaitSaving(ctx)
+	}
+	if sleep(ctx, m.After); ctx.Err() != nil {
+		return nil
+	}
+	if m.Kind == "full-disk" && a.unmount == nil || slices.Contains(deviceMishaps, m.Kind) && a.device == nil {
+		m.Kind = "kill"
+	}
+	if m.Kind == dieIfSeated {
+		if a.Dead = a.member.Load() && a.spare.Add(-1) >= 0; !a.Dead {
+			return nil
+		}
+	}
+	a.note(Entry{Kind: Fault, Text: m.Kind})
+	err := a.suffer(m.Kind, func() { sleep(ctx, m.For) })
+	if err == nil && !a.Dead && (a.process == nil || closed(a.exited)) {
+		err = a.Launch()
+	}
+	return err
 }
 
 // suffer stages one mishap, and may leave the peer down.

@@ -23,6 +23,10 @@ type Night struct {
 	Mishaps []Mishap // of the whole fleet; they may overlap
 	Week    []Turn   `json:",omitempty"` // if any, the fleet plays these nights, and its peers have no mishaps of their own
 
+	// These are empty but in a season, whose peers have no mishaps of their own either.
+	Season []Step `json:",omitempty"`
+	Keep   int    `json:",omitempty"` // how many releases each agent keeps
+
 	// These are empty but in a variant.
 	Source string `json:",omitempty"` // the kind of vault
 	Shape  string `json:",omitempty"` // of the tree
@@ -44,6 +48,7 @@ type Role struct {
 	Follower  bool     `json:",omitempty"` // it is not on the roster. Followers come last
 	Latecomer bool     `json:",omitempty"` // a follower that starts when the rest are done, and the members have left
 	Disk      string   `json:",omitempty"` // ext4 or xfs, if it is to have a device of its own
+	Part      string   `json:",omitempty"` // in a season, the only folder that a follower keeps
 	Mishaps   []Mishap // one after another
 }
 
@@ -175,6 +180,8 @@ func (n Night) String() string {
 	kind := "seed"
 	if n.Week != nil {
 		kind = "week"
+	} else if n.Season != nil {
+		kind = "season"
 	}
 	if n.Shape != "" {
 		kind = fmt.Sprintf("variant (%s, %s, %s) %s", n.Form, cmp.Or(n.kindOfUpload(), n.Source), n.Shape, kind)

@@ -12,6 +12,10 @@ import (
 )
 
 func (w *Watcher) noteOutput() {
+	if w.look != nil {
+		w.look()
+		return
+	}
 	defer w.device.hold()()
 	w.noteOwn(w.output())
 }
@@ -51,8 +55,9 @@ func (w *Watcher) output() Entry {
 // of the folder. No process may be running.
 func (w *Watcher) Inspect() {
 	for _, view := range w.views() {
-		view.noteOutput()
-		view.noteChunks()
+		if view.noteOutput(); w.look == nil {
+			view.noteChunks()
+		}
 	}
 }
 

@@ -23,7 +23,20 @@ type plotter struct {
 // and its ports are open. stop fails if the process has ended by itself, since a night
 // without its liars would pass too easily.
 func (s *stage) startLiars() (stop func() error, err error) {
-	var plot struct{ Liars []plotter }
+	twin, closeTwin, err := s.twin(s.vault.version())
+	if err != nil {
+		return nil, err
+	}
+	defer closeTwin()
+	return s.plot(twin, false)
+}
+
+// plot is startLiars with any way to the data. Among agents, the liars put up with peers that work on other jobs.
+func (s *stage) plot(vault access, amongAgents bool, flags ...string) (stop func() error, err error) {
+	plot := struct {
+		Liars       []plotter
+		AmongAgents bool
+	}{AmongAgents: amongAgents}
 	for peer, role := range s.Peers {
 		if role.Behaviour == "" || role.Follower {
 			continue
@@ -38,17 +51,11 @@ func (s *stage) startLiars() (stop func() error, err error) {
 	if len(plot.Liars) == 0 {
 		return func() error { return nil }, nil
 	}
-	twin, closeTwin, err := s.twin(s.vault.version())
-	if err != nil {
-		return nil, err
-	}
-	defer closeTwin()
-
 	text, _ := json.Marshal(plot)
 	var complaints bytes.Buffer
-	cmd := exec.Command(filepath.Join(filepath.Dir(s.program), "mete-lab"), slices.Concat([]string{"adversary", twin.url, "--json",
-		"--key", plot.Liars[0].Key, "--out", s.path("liars")}, s.declaration())...)
-	cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(text), &complaints, slices.Concat(os.Environ(), twin.env, []string{"GOMAXPROCS=4"})
+	cmd := exec.Command(filepath.Join(filepath.Dir(s.program), "mete-lab"), slices.Concat([]string{"adversary", vault.url, "--json",
+		"--key", plot.Liars[0].Key, "--out", s.path("liars")}, s.declaration(), flags)...)
+	cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(text), &complaints, slices.Concat(os.Environ(), vault.env, []string{"GOMAXPROCS=4"})
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

@@ -21,6 +21,8 @@ type network struct {
 	host    string
 	relayed int // peers 0 to relayed-1
 
+	relays sync.Map // by peer
+
 	mu      sync.Mutex
 	cuts    []*cut
 	changed chan struct{} // closed, and replaced, when a cut heals
@@ -46,8 +48,13 @@ func (n *network) listenAddress(peer int) string {
 	return net.JoinHostPort(n.host, strconv.Itoa(innerPort+peer))
 }
 
-// relay returns the address of the peer's SOCKS5 proxy.
+// relay returns the address of the peer's SOCKS5 proxy, which it starts at the first call.
 func (n *network) relay(peer int) (string, error) {
+	start, _ := n.relays.LoadOrStore(peer, sync.OnceValues(func() (string, error) { return n.startRelay(peer) }))
+	return start.(func() (string, error))()
+}
+
+func (n *network) startRelay(peer int) (string, error) {
 	if _, err := n.serve(n.rosterAddress(peer), func(c net.Conn) { n.join(c, outside, peer, nil) }); err != nil {
 		return "", err
 	}

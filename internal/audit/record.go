@@ -22,6 +22,7 @@
 //	terms.go      what the operator prepares for it
 //	actor.go      taking one peer through its faults
 //	week.go       several nights of one fleet, and what befalls it between them
+//	season.go     agents that follow a repository; season_draw.go draws that, and season_check.go judges it
 //	followers.go  followers and seats
 //	agents.go     agents with several datasets
 //	staged.go     fleets that 'mete stage' starts

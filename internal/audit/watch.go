@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,6 +37,10 @@ type Watcher struct {
 	// An agent syncs two datasets, each with a record of its own. The second Watcher only hears and inspects.
 	dataset string
 	second  *Watcher
+
+	// In a season, look takes the place of all inspection. It holds looking, since several goroutines call it.
+	look    func()
+	looking sync.Mutex
 
 	device *device // its disk, if that can lose power
 
@@ -206,6 +211,9 @@ func (w *Watcher) hear(e event) {
 	case Done:
 		w.noteOwn(Entry{Kind: Counted, N: e.Reads})
 		w.noteOutput()
+	}
+	if e.Event == Switched {
+		defer w.noteOutput()
 	}
 	w.noteOwn(Entry{Kind: e.Event, Ranges: e.Ranges, Text: cmp.Or(e.Rule, e.Peer, e.Reason, e.ID)})
 	if (e.Event == Done || w.reports == reportsToSync) && !closed(w.settled) {

@@ -359,7 +359,7 @@ func (v *View) compareDigests() {
 }
 
 // present reports whether a peer's progress says anything about the fleet's.
-func (p *Peer) present() bool { return p.Counted && p.sound() }
+func (p *Peer) present() bool { return p.Counted && p.State != Silent && p.State != Failed }
 
 // sound reports whether a peer answers, and has not stopped at a failure.
 func (p *Peer) sound() bool {
