@@ -17,8 +17,9 @@ func demoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Watch a small fleet get exact copies while peers crash, stall and lie",
 		Long: `Demo starts a vault and three dozen peers on this machine, kills and pauses some,
-and has others lie. It ends with the hash check, and the bill beside what direct
-download would have cost. It needs 400 MB under $TMPDIR, and leaves nothing behind.`,
+and has others lie. It shows the hash check, and the bill beside what direct download
+would have cost. Six agents then follow two releases and a rollback.
+It needs 400 MB under $TMPDIR, and leaves nothing behind.`,
 		Example: "  mete demo\n  mete demo --seed 7 --web 7947",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -1,5 +1,5 @@
 // Package demo shows one bad night in the lab: peers that crash, stall and lie,
-// and the exact copies and small bill that come of it anyway.
+// and the exact copies and small bill that come of it anyway. It then shows a second release and a rollback.
 package demo
 
 import (
@@ -59,7 +59,7 @@ func Run(ctx context.Context, program string, seed uint64, web string, out io.Wr
 	if !report.Holds {
 		return errors.New(strings.Join(report.Misses, "; "))
 	}
-	return nil
+	return showReleases(ctx, program, out)
 }
 
 func fits(out io.Writer, sc *lab.Scenario) bool {
