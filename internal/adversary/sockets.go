@@ -54,6 +54,7 @@ type sockets struct {
 	stop        context.CancelCauseFunc
 	meshes      map[int]*mesh.Mesh // by liar
 	amongAgents bool
+	ignored     sync.Map // of links; see port.ignore
 
 	mu        sync.Mutex
 	adversary *Adversary
@@ -95,18 +96,27 @@ func (p port) Up(l *mesh.Link) {
 }
 
 func (p port) Message(l *mesh.Link, m wire.Message) {
-	if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.FleetID() {
-		if p.amongAgents {
-			socket{l}.Close()
-			return
-		}
+	if poll, ok := m.(*wire.Poll); ok && poll.Job != p.adversary.job.FleetID() && p.amongAgents {
+		p.ignore(l)
+	} else if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.FleetID() && p.amongAgents {
+		p.ignore(l)
+	} else if ok && hello.Job != p.adversary.job.FleetID() {
 		// Its victims would ignore it, and seem to have withstood the attack.
 		p.stop(fmt.Errorf("the adversary's job is %v, but a peer's is %v", p.adversary.job, hello.Terms))
 	}
-	p.locked(func() { p.links[l].Receive(time.Since(p.began), m) })
+	if _, ignored := p.ignored.Load(l); !ignored {
+		p.locked(func() { p.links[l].Receive(time.Since(p.began), m) })
+	}
+}
+
+// ignore closes a link of another job. Its later messages would name pieces that this job lacks.
+func (p port) ignore(l *mesh.Link) {
+	p.ignored.Store(l, true)
+	socket{l}.Close()
 }
 
 func (p port) Down(l *mesh.Link) {
+	p.ignored.Delete(l)
 	p.locked(func() {
 		p.links[l].Down()
 		delete(p.links, l)
