@@ -32,7 +32,7 @@ func (d *Depot) InPlace(piece int) []dataset.Hash {
 	kept := d.partials[piece]
 	if root, ok := d.inPlace.Roots[piece]; ok && len(kept) == 0 {
 		return []dataset.Hash{root}
-	} else if d.inPlace.Packs == nil || !d.inPlace.Packs.Has(piece) || len(kept) != 1 {
+	} else if d.inPlace.Packs == nil || !d.inPlace.Packs.Has(piece) || len(kept) != 1 || kept[0].members == "" {
 		return nil
 	}
 	roots := make([]dataset.Hash, len(kept[0].members)/d.job.RootSize())
