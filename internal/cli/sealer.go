@@ -172,6 +172,7 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 	if s.reuse == "" {
 		return nil
 	}
+	subject.Tracking = &seal.Tracking{Peers: s.cut.peers}
 	b, err := os.ReadFile(s.reuse)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("--reuse: %w", err)
@@ -183,6 +184,7 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
 		return nil
 	}
+	subject.Tracking.Before = subject.Last
 	ofAnotherCopy := subject.Last.Whole && s.folder == nil // which only the vault's sums have tied to the vault's bytes
 	subject.Last.Unchanged = func(was, is seal.Entry) bool {
 		summed := is.Checksum.Sum() != "" && (!s.skipWeak || is.Checksum.Trusted())

@@ -111,6 +111,7 @@ func (d *Depot) Guesses(piece int) (ranks [][]dataset.Extent) {
 	d.mu.Lock()
 	guesses := slices.DeleteFunc(slices.Clone(d.partials[piece]), func(r partial) bool { return r.kind != guessRecord })
 	d.mu.Unlock()
+	ranks = d.drafted(piece)
 	slices.SortStableFunc(guesses, func(a, b partial) int { return cmp.Compare(a.rank, b.rank) })
 	for n, r := range guesses {
 		if n == 0 || r.rank != guesses[n-1].rank {

@@ -59,7 +59,7 @@ func TestABaseIsUsedOnlyIfEveryMemberWasEntitledToIt(t *testing.T) {
 			c.before(l)
 			l.respec(func(s *job.Spec) { s.Keys, s.Files[0].Version = c.keys, `"2"` })
 			expect := func(when string) {
-				f, _, err := baseOpener(l.cfg.Out, l.cfg.Job, depot.ShareableFiles(l.cfg.Out, l.cfg.Job))(0)
+				f, _, err := baseOpener(l.cfg.Out, l.cfg.Job, depot.ShareableFiles(l.cfg.Out, l.cfg.Job), nil)(0)
 				if err == nil {
 					f.Close()
 				}

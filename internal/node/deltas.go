@@ -14,6 +14,7 @@ import (
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe/exchange"
+	"mete/internal/runs/draft"
 	"mete/internal/wire"
 )
 
@@ -28,19 +29,25 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		room = min(max(spare/4, leastRoom), mostRoom)
 	}
 	previous := depot.ShareableFiles(cfg.Base, cfg.Job)
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Stayed: kept.Stayed, Previous: previous.Size, OpenBase: baseOpener(cfg.Base, cfg.Job, previous), Folder: folder, Room: room})
+	drafter, _ := cfg.Earlier.(*draft.Drafter)
+	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Stayed: kept.Stayed, Previous: previous.Size,
+		OpenBase: baseOpener(cfg.Base, cfg.Job, previous, drafter), Places: drafter.Places, Edited: drafter.Edited(), Folder: folder, Room: room})
 }
 
 // baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base
 // holds by sending deltas. So it opens only files that every member of j was entitled to, and follows no link in the copy.
-func baseOpener(base string, j *job.Job, shareable depot.Previous) func(file int) (exchange.File, int64, error) {
+func baseOpener(base string, j *job.Job, shareable depot.Previous, drafter *draft.Drafter) func(file int) (exchange.File, int64, error) {
 	top, unlocated := state.Locate(base)
 	return func(file int) (exchange.File, int64, error) {
+		name := j.Files[file].Name
 		size, _ := shareable.Size(file)
+		if source, ok := drafter.Source(file); ok && shareable.Shareable() && !j.Layout.Packed(file) {
+			name, size = source.Name, source.Size
+		}
 		if size == 0 || unlocated != nil {
 			return nil, 0, fs.ErrNotExist
 		}
-		f, err := disk.OpenPlain(disk.Join(top, j.Files[file].Name), size)
+		f, err := disk.OpenPlain(disk.Join(top, name), size)
 		return f, size, err
 	}
 }

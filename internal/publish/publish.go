@@ -88,9 +88,13 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 	} else if s.readOnly != nil {
 		return nil, nil, s.readOnly
 	}
+	last := r.lastSeal(ctx, s)
 	t, err := r.scan(o)
-	if err == nil && !o.Allow.Has(doubt.Unmounted) {
-		err = r.checkDisks(ctx, t, s)
+	last() // so that no call to the store outlasts the command, or runs beside another
+	if err != nil {
+		return nil, nil, err
+	} else if t.last = last; !o.Allow.Has(doubt.Unmounted) {
+		err = r.checkDisks(t, s)
 	}
 	return t, s, err
 }

@@ -15,6 +15,8 @@ import (
 type Base interface {
 	io.ReaderAt
 	Size() int64
+	// Places returns where the piece at an offset may begin in the base, if a seal has said so. The base is then not searched.
+	Places(offset int64, size int) []int64
 	// Index is called only for a piece that is not where it was. It may return nil.
 	Index() *Index
 }
@@ -33,22 +35,14 @@ func (e *Encoder) Compress(piece []byte) []byte { return e.pack(nil, piece, len(
 // Encode returns a recipe that copies from base, or nil if the piece has too little in common
 // with it. offset is the piece's place in its own file.
 func (e *Encoder) Encode(piece []byte, offset int64, base Base) []byte {
-	if whole := e.copyOf(piece, offset, base); whole != nil {
-		return whole
-	}
-	var places []int64 // at which the piece may begin in the base
-	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
-		for place := range base.Index().places(piece) {
-			// Most pieces of a changed file have only moved.
-			if len(places) == 0 {
-				if whole := e.copyOf(piece, place, base); whole != nil {
-					return whole
-				}
-			}
-			places = append(places, place)
+	places := base.Places(offset, len(piece))
+	if len(places) == 0 {
+		var whole []byte
+		if whole, places = e.search(piece, offset, base); whole != nil {
+			return whole
 		}
 	}
-	windows := windowsAround(append(places, offset), len(piece), base.Size())
+	windows := windowsAround(places, len(piece), base.Size())
 	var err error
 	if e.old, err = readWindows(e.old, base, windows); err != nil {
 		return nil
@@ -61,6 +55,25 @@ func (e *Encoder) Encode(piece []byte, offset int64, base Base) []byte {
 		return nil
 	}
 	return e.write(piece, trim(windows, steps), steps)
+}
+
+// search returns a recipe of one step if the base has the whole piece, or else the places at which the piece may begin there.
+func (e *Encoder) search(piece []byte, offset int64, base Base) (whole []byte, places []int64) {
+	if whole := e.copyOf(piece, offset, base); whole != nil {
+		return whole, nil
+	}
+	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
+		for place := range base.Index().places(piece) {
+			// Most pieces of a changed file have only moved.
+			if len(places) == 0 {
+				if whole := e.copyOf(piece, place, base); whole != nil {
+					return whole, nil
+				}
+			}
+			places = append(places, place)
+		}
+	}
+	return nil, append(places, offset)
 }
 
 // copyOf returns a recipe of one step, if the base has the whole piece at this place.

@@ -20,7 +20,8 @@ type Index struct {
 const (
 	// SampleSize is how much of each stride is read, and so the shortest stride.
 	SampleSize = 1024
-	anchorSize = 64
+	// AnchorSize is how many bytes an anchor's hash depends on.
+	AnchorSize = 64
 	anchorBits = 6 // that are zero in its hash
 	ambiguous  = -1
 	maxPlaces  = 64
@@ -36,12 +37,12 @@ var gear = func() (table [256]uint64) {
 	return table
 }()
 
-// anchorsIn yields the end of each anchor, and its hash.
-func anchorsIn(data []byte) iter.Seq2[int, uint64] {
+// Anchors yields the end of each anchor, and its hash. Seals hold some of them, so they must not change.
+func Anchors(data []byte) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
 		var hash uint64
 		for i, b := range data {
-			if hash = hash<<1 + gear[b]; hash>>(64-anchorBits) == 0 && i >= anchorSize && !yield(i, hash) {
+			if hash = hash<<1 + gear[b]; hash>>(64-anchorBits) == 0 && i >= AnchorSize && !yield(i, hash) {
 				return
 			}
 		}
@@ -58,7 +59,7 @@ func NewIndex(ctx context.Context, base io.ReaderAt, size, stride int64) *Index 
 			sample := make([]byte, SampleSize)
 			for at := worker * stride; at < size && ctx.Err() == nil; at += samplers * stride {
 				n, _ := base.ReadAt(sample, at)
-				for end, hash := range anchorsIn(sample[:n]) {
+				for end, hash := range Anchors(sample[:n]) {
 					mu.Lock()
 					_, seen := x.anchors[hash]
 					if x.anchors[hash] = at + int64(end); seen {
@@ -81,7 +82,7 @@ func (x *Index) places(piece []byte) iter.Seq[int64] {
 			return
 		}
 		seen := map[uint64]bool{} // or one line that recurs would outvote the rest
-		for end, hash := range anchorsIn(piece) {
+		for end, hash := range Anchors(piece) {
 			if at, ok := x.anchors[hash]; ok && at != ambiguous && !seen[hash] {
 				if seen[hash] = true; !yield(at-int64(end)) || len(seen) == maxPlaces {
 					return

@@ -49,6 +49,8 @@ type testBase struct {
 	reads, bytes atomic.Int64
 }
 
+func (b *testBase) Places(int64, int) []int64 { return nil }
+
 func newBase(data []byte) *testBase { return &testBase{Reader: bytes.NewReader(data)} }
 
 func (b *testBase) ReadAt(p []byte, offset int64) (int, error) {

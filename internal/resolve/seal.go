@@ -34,6 +34,7 @@ type sealReader struct {
 const (
 	trailerPart = "trailer"
 	listingPart = "listing"
+	historyPart = "changes"
 	tablePart   = "table"
 	markerPart  = "marker"
 )
@@ -70,7 +71,12 @@ func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error)
 
 // listing returns the bytes for seal.Trailer.Release.
 func (s sealReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) ([]byte, error) {
-	return s.once(ctx, listingPart, f, false, func(read readAt, _ []byte) ([]byte, error) { return t.ReadListing(f.Size, s.chunkSize, read) }, t.IsListing)
+	return s.once(ctx, listingPart, f, false, func(read readAt, _ []byte) ([]byte, error) {
+		if b, err := s.nextListing(ctx, f, t); b != nil || err != nil {
+			return b, err
+		}
+		return t.ReadListing(f.Size, s.chunkSize, read)
+	}, t.IsListing)
 }
 
 // marker returns the bytes of the nth file that was written after the seal. Only a second read can vouch for them.
@@ -129,7 +135,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	}
 	unusable, _ := state.Bytes(state.Name(name + unusableSuffix)).Read(s.out)
 	again := kept != nil || bytes.Equal(unusable, labelled(nil))
-	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart}
+	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart && name != historyPart}
 	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
 	if m := s.terms.Meter; m != nil && paid.billed() {

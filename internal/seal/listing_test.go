@@ -135,14 +135,14 @@ func manyEntries(n int) func(func(Entry) bool) {
 func TestAListingIsCompact(t *testing.T) {
 	t.Parallel()
 	const n = 20000
-	b := encodeListing(manyEntries(n))
+	b := encodeListing(manyEntries(n), io.Discard)
 	if got, err := entriesIn(b); err != nil || !slices.Equal(got, slices.Collect(manyEntries(n))) || len(b) > 24*n {
 		t.Errorf("%d entries came back, from %d bytes: %v", len(got), len(b), err)
 	}
 }
 
 func BenchmarkAMillionEntries(b *testing.B) {
-	listing := encodeListing(manyEntries(1e6))
+	listing := encodeListing(manyEntries(1e6), io.Discard)
 	for b.Loop() {
 		for _, err := range decodeListing(bytes.NewReader(listing)) {
 			if err != nil {
@@ -171,7 +171,7 @@ func FuzzListing(f *testing.F) {
 		}
 		// An object with a zero byte, or that long, is none that a vault could give.
 		if !slices.ContainsFunc(entries, func(e Entry) bool { return strings.Contains(e.Object, nameMark) || len(e.Object) >= maxText }) {
-			if again, err := entriesIn(encodeListing(slices.Values(entries))); err != nil || !slices.Equal(again, entries) {
+			if again, err := entriesIn(encodeListing(slices.Values(entries), io.Discard)); err != nil || !slices.Equal(again, entries) {
 				t.Fatalf("%+v came back as %+v: %v", entries, again, err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/runs"
 )
 
 // A Last is an earlier seal, from which a new one takes the hashes of unchanged files.
@@ -24,14 +25,17 @@ type Last struct {
 	files     []dataset.File // in order of name
 	table     []byte
 	starts    []int32 // of each file's hashes in the table, and then its end
+
+	// These are for Tracking.
+	listing, pages []byte // the former with its times of writing
+	prints         []runs.Prints
+	history        History
+	changes        []byte // of that history
 }
 
 // ParseLast checks and decodes the whole of a seal.
 func ParseLast(b []byte) (*Last, error) {
-	tail, _ := ReadTrailer(int64(len(b)), 1, func(off int64, buf []byte) error {
-		copy(buf, b[off:])
-		return nil
-	})
+	tail, _ := ReadTrailer(int64(len(b)), 1, readerOf(b))
 	t, err := Parse(tail)
 	if err != nil {
 		return nil, err
@@ -65,7 +69,16 @@ func ParseLast(b []byte) (*Last, error) {
 	} else if err := decodeWrites(writes, l.files); err != nil {
 		return nil, err
 	}
+	l.listing, l.pages = b[at.Offset:][:at.Size+int64(len(writes))], t.index.Pages
+	l.takeTracks(t, b)
 	return l, nil
+}
+
+func readerOf(b []byte) func(off int64, buf []byte) error {
+	return func(off int64, buf []byte) error {
+		copy(buf, b[off:])
+		return nil
+	}
 }
 
 // decodeWrites gives each file its time of writing, from what encodeWrites made.
@@ -135,6 +148,14 @@ func (l *Last) Files() []dataset.File { return l.files }
 
 // Pieces returns the table's hashes of one of Files, end to end.
 func (l *Last) Pieces(file int) []byte { return l.table[l.starts[file]:l.starts[file+1]] }
+
+// piecesOf is Pieces by name. It returns nil for a file that the seal lacks.
+func (l *Last) piecesOf(name string) []byte {
+	if i, ok := dataset.Search(l.files, name); ok {
+		return l.Pieces(i)
+	}
+	return nil
+}
 
 // Dropped names the plain files that the last seal has, and that a tree lacks.
 func (l *Last) Dropped(tree []dataset.File) (names []string) {

@@ -13,6 +13,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
+	"mete/internal/runs"
 )
 
 const (
@@ -35,17 +36,20 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 	if h.table = make([]byte, h.layout.Pieces()*hashSize); s.Last == nil {
 		h.Sums = make([]digest.Sum, len(h.Files))
 	}
-	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, open), digest.SumOf(nil)
+	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, h.tracker, open), digest.SumOf(nil)
 	var run []task // small files of this machine's, which are not worth a goroutine each
 	for i, f := range h.Files {
-		t := task{file: &h.Files[i], entries: h.Pieces(i)}
+		t := task{index: i, file: &h.Files[i], entries: h.Pieces(i)}
 		var known []byte
 		if s.Last != nil {
 			known = s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, h.layout.PieceSize())
 		} else if f.Mode.IsRegular() {
 			h.Sums[i], t.sum = empty, &h.Sums[i]
 		}
-		if copy(t.entries, known); known != nil || f.Size == 0 || s.Recall != nil && s.Recall(i, t.entries, t.sum) {
+		if copy(t.entries, known); known != nil || f.Size == 0 {
+			h.tracker.carry(i, f, t.entries) // fingerprints are not worth a read of the vault
+			continue
+		} else if s.Recall != nil && s.Recall(i, t.entries, t.sum) && h.tracker.carry(i, f, t.entries) {
 			continue
 		} else if run = append(run, t); s.Offline && f.Size < smallBytes && len(run) < runFiles {
 			continue
@@ -60,6 +64,7 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 
 // A task is a file to hash. Its table's entries go to entries, and its digest to sum unless that is nil.
 type task struct {
+	index   int
 	file    *dataset.File
 	entries []byte
 	sum     *digest.Sum
@@ -71,6 +76,8 @@ type tableHasher struct {
 	pieceSize int
 	batchSize int64
 	open      func(dataset.File) (io.ReadCloser, error)
+	tracker   *tracker
+	overlap   int // each batch has room before it for so much of the one before
 
 	files   *errgroup.Group
 	failed  context.Context
@@ -79,12 +86,15 @@ type tableHasher struct {
 	batches sync.Pool
 }
 
-func newTableHasher(format uint32, pieceSize, files int, open func(dataset.File) (io.ReadCloser, error)) *tableHasher {
-	h := &tableHasher{format: format, pieceSize: pieceSize, batchSize: int64(max(batchBytes/pieceSize, 1) * pieceSize), open: open, memory: semaphore.NewWeighted(batchMemory)}
+func newTableHasher(format uint32, pieceSize, files int, tracker *tracker, open func(dataset.File) (io.ReadCloser, error)) *tableHasher {
+	h := &tableHasher{format: format, pieceSize: pieceSize, batchSize: int64(max(batchBytes/pieceSize, 1) * pieceSize), open: open, tracker: tracker, memory: semaphore.NewWeighted(batchMemory)}
+	if tracker != nil {
+		h.overlap = tracker.overlap
+	}
 	h.files, h.failed = errgroup.WithContext(context.Background())
 	h.files.SetLimit(files)
 	h.helpers = make(chan struct{}, min(int64(runtime.GOMAXPROCS(0)), batchMemory/h.batchSize))
-	h.batches.New = func() any { return new(make([]byte, h.batchSize)) }
+	h.batches.New = func() any { return new(make([]byte, h.overlap+int(h.batchSize))) }
 	return h
 }
 
@@ -102,9 +112,9 @@ func (h *tableHasher) add(run ...task) bool {
 		var spare []byte
 		for i := 0; i < len(run) && err == nil; i++ {
 			if t := run[i]; t.sum == nil {
-				err = h.hashFile(*t.file, t.entries, &spare, func(digest.Part) bool { return true })
+				err = h.hashFile(t, &spare, func(digest.Part) bool { return true })
 			} else {
-				*t.sum = digest.Join(t.file.Size, func(yield func(digest.Part) bool) { err = h.hashFile(*t.file, t.entries, &spare, yield) })
+				*t.sum = digest.Join(t.file.Size, func(yield func(digest.Part) bool) { err = h.hashFile(t, &spare, yield) })
 			}
 		}
 		return err
@@ -113,7 +123,8 @@ func (h *tableHasher) add(run ...task) bool {
 }
 
 // hashFile yields the parts of the file's digest in order. It reads a last batch that is short into spare, which it may grow.
-func (h *tableHasher) hashFile(f dataset.File, entries []byte, spare *[]byte, yield func(digest.Part) bool) error {
+func (h *tableHasher) hashFile(t task, spare *[]byte, yield func(digest.Part) bool) error {
+	f := *t.file
 	file, err := h.open(f)
 	if err != nil {
 		return err
@@ -138,27 +149,30 @@ func (h *tableHasher) hashFile(f dataset.File, entries []byte, spare *[]byte, yi
 	changed := func() error {
 		return fmt.Errorf("%q changed size while it was being sealed; seal it once it is complete", f.Name)
 	}
+	var tail []byte // of the batch before
 	for offset := int64(0); ; offset += h.batchSize {
 		if err := h.failed.Err(); err != nil {
 			return err
 		}
 		var batch []byte
 		if left := f.Size - offset; left < h.batchSize {
-			*spare = slices.Grow((*spare)[:0], int(left))
-			batch = (*spare)[:left]
+			*spare = slices.Grow((*spare)[:0], h.overlap+int(left))
+			batch = (*spare)[:h.overlap+int(left)]
 		} else {
 			batch = *h.batches.Get().(*[]byte)
 		}
-		if _, err := io.ReadFull(file, batch); err == io.EOF || err == io.ErrUnexpectedEOF {
+		copy(batch, tail)
+		if _, err := io.ReadFull(file, batch[h.overlap:]); err == io.EOF || err == io.ErrUnexpectedEOF {
 			return changed()
 		} else if err != nil {
 			return err
 		}
 		if offset+h.batchSize < f.Size {
+			tail = append(tail[:0], batch[h.batchSize:]...)
 			h.helpers <- struct{}{}
 			parts := make(chan []digest.Part, 1)
 			go func() {
-				parts <- h.hashBatch(f.Size, offset, batch, entries)
+				parts <- h.hashBatch(t, offset, batch)
 				<-h.helpers
 			}()
 			hashing = append(hashing, parts)
@@ -170,20 +184,24 @@ func (h *tableHasher) hashFile(f dataset.File, entries []byte, spare *[]byte, yi
 		} else if err != io.EOF {
 			return err
 		}
-		last := h.hashBatch(f.Size, offset, batch, entries)
+		last := h.hashBatch(t, offset, batch)
 		awaitAllBut(0)
 		pass(last)
 		return nil
 	}
 }
 
-func (h *tableHasher) hashBatch(fileSize, offset int64, batch, entries []byte) (parts []digest.Part) {
-	for piece := range slices.Chunk(batch, h.pieceSize) {
-		sum, part := hashPiece(h.format, fileSize, offset, piece)
-		copy(entries[offset/int64(h.pieceSize)*hashSize:], sum[:])
+// hashBatch takes the bytes at an offset in a file, after h.overlap others.
+func (h *tableHasher) hashBatch(t task, offset int64, batch []byte) (parts []digest.Part) {
+	if overlap := int(min(offset, int64(h.overlap))); h.tracker.follows(t.index) {
+		h.tracker.add(t.index, *t.file, runs.Window{Offset: offset - int64(overlap), Data: batch[h.overlap-overlap:], Overlap: overlap})
+	}
+	for piece := range slices.Chunk(batch[h.overlap:], h.pieceSize) {
+		sum, part := hashPiece(h.format, t.file.Size, offset, piece)
+		copy(t.entries[offset/int64(h.pieceSize)*hashSize:], sum[:])
 		offset, parts = offset+int64(len(piece)), append(parts, part)
 	}
-	if int64(len(batch)) == h.batchSize {
+	if int64(len(batch)-h.overlap) == h.batchSize {
 		h.batches.Put(&batch)
 	}
 	return parts

@@ -16,7 +16,7 @@ func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
 	const pieceSize = batchBytes / 4
 	data := make([]byte, 3*batchBytes+7)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	h := newTableHasher(Format, pieceSize, 3, func(f dataset.File) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data[:f.Size])), nil })
+	h := newTableHasher(Format, pieceSize, 3, nil, func(f dataset.File) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data[:f.Size])), nil })
 	var got, want [][]byte
 	sums := map[int64]*digest.Sum{}
 	for _, size := range []int64{3*batchBytes + 7, 1, 2 * batchBytes, batchBytes + 1, pieceSize} {
@@ -27,7 +27,7 @@ func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
 		}
 		got, want = append(got, make([]byte, len(entries))), append(want, entries)
 		sums[size] = new(digest.Sum)
-		h.add(task{&dataset.File{Size: size}, got[len(got)-1], sums[size]})
+		h.add(task{0, &dataset.File{Size: size}, got[len(got)-1], sums[size]})
 	}
 	if err := h.files.Wait(); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Errorf("the tables differ, with the error %v", err)

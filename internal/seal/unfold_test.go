@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -61,7 +62,7 @@ func TestASmallSealCannotUnfoldToMuchMemory(t *testing.T) {
 			for _, f := range c.files {
 				yield(Entry{File: f})
 			}
-		})
+		}, io.Discard)
 		sum := sha256.Sum256(listing)
 		x := index{Listing: section{0, int64(len(listing)), sum[:]}, Notes: c.notes}
 		seal := slices.Concat(listing, x.trailer(Format, 1000, dataset.Hash{}))

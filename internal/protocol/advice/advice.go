@@ -262,7 +262,7 @@ func (a *Advisor) judge(i int) {
 	began, reading := a.began[i]
 	settled := v.Sure(i) || !v.Provisional(i)
 	a.pullable.Put(i, (!reading || settled && a.now-began > slowRead) && (settled || a.claimedInTurn(i, nil)))
-	a.stale = a.stale || v.Lost(i) || v.Held().Has(i)
+	a.stale = a.stale || v.Lost(i) || v.Unfound(i) || v.Held().Has(i)
 }
 
 // Pullable is the pieces that are worth asking a neighbour for, if they are wanted.

@@ -26,6 +26,8 @@ type bases struct {
 	layout   *dataset.Layout
 	opener   func(file int) (File, int64, error)
 	previous func(file int) (size int64, same bool)
+	places   func(file int, offset int64, size int) []int64
+	edited   []int
 	stride   int64 // between anchors
 
 	mu      sync.Mutex
@@ -52,7 +54,7 @@ type base struct {
 
 func newBases(ctx context.Context, cfg Config) *bases {
 	l := cfg.Job.Layout
-	return &bases{ctx: ctx, layout: l, opener: cfg.OpenBase, previous: cfg.Previous, files: map[int]*base{},
+	return &bases{ctx: ctx, layout: l, opener: cfg.OpenBase, previous: cfg.Previous, places: cfg.Places, edited: cfg.Edited, files: map[int]*base{},
 		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
 }
 
@@ -98,6 +100,14 @@ func (all *bases) shut(b *base) {
 }
 
 func (all *bases) retire() {
+	// After a small change, the reader of a piece may be done before anybody has asked for it.
+	for _, file := range all.edited[:min(len(all.edited), maxOpen)] {
+		if piece, _ := all.layout.FilePieces(file); !all.layout.Packed(file) {
+			if b := all.acquire(piece); b != nil {
+				all.release(b)
+			}
+		}
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if !all.retired {
@@ -121,6 +131,13 @@ func (all *bases) close() {
 }
 
 func (b *base) Size() int64 { return b.size }
+
+func (b *base) Places(offset int64, size int) []int64 {
+	if b.pack || b.all.places == nil {
+		return nil
+	}
+	return b.all.places(b.file, offset, size)
+}
 
 // Index begins the index when it is first asked for, so a file that has not changed is never sampled.
 func (b *base) Index() *recipe.Index {

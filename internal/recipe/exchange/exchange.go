@@ -44,6 +44,10 @@ type Config struct {
 	OpenBase func(file int) (f File, size int64, err error)
 	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
 	Previous func(file int) (size int64, same bool)
+	// Places, if not nil, is as in recipe.Base, for a piece of a file.
+	Places func(file int, offset int64, size int) []int64
+	// Edited are files that are sure to have deltas. Their bases are opened before it is too late; see Retire.
+	Edited []int
 	// Recipes are kept in a file with no name, in this folder, of at most this many bytes.
 	Folder string
 	Room   int64

@@ -1,0 +1,237 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/zeebo/xxh3"
+
+	"mete/internal/dataset"
+	"mete/internal/recipe"
+	"mete/internal/runs"
+)
+
+// A seal's history says how its release differs from those before it, so that a peer's reads can follow the change.
+//
+// It is a list of changes, the newest first. Each leads from one seal to the next, so a peer that has missed some
+// releases reads a longer beginning of the list. A change has three DEFLATE streams, any of which may be absent:
+//
+//	names    a patch (recipe.Diff) to the listing, unzipped and with its times of writing
+//	entries  a patch to the table
+//	runs     a runs.Map
+//
+// All of it is only hints. The trailer's hashes judge a patched listing or table, and the table judges a piece that is built from runs.
+
+// History is the trailer's index of those changes. The zero value has none.
+type History struct {
+	Changes []Change `json:"changes"`
+	// Head is the beginning of their bytes, which a peer gets with the trailer. The rest lies at Offset, where a chunk begins.
+	Head   []byte `json:"head"`
+	Offset int64  `json:"offset"`
+}
+
+// A Change leads to a seal from the one before it.
+type Change struct {
+	// Listing and Table name the earlier seal's. They only find a change: nothing is believed for them.
+	Listing uint32 `json:"listing"`
+	Table   uint32 `json:"table"`
+	// Sizes are those of its streams, and XXH3 is the low half of the hash of all three.
+	Sizes [streams]uint32 `json:"sizes"`
+	XXH3  uint32          `json:"xxh3"`
+	// Spares is about how many chunks its runs and entries spare a fleet.
+	Spares int64 `json:"spares"`
+}
+
+const (
+	namesStream = iota
+	entriesStream
+	runsStream
+	streams
+)
+
+// A history has at most so many changes and bytes. The oldest are dropped.
+const maxChanges, maxHistoryBytes = 32, 64 << 20
+
+func (c Change) size() int64 { return int64(c.Sizes[0]) + int64(c.Sizes[1]) + int64(c.Sizes[2]) }
+
+// size is the length of the newest n changes.
+func (h History) size(n int) (size int64) {
+	for _, c := range h.Changes[:n] {
+		size += c.size()
+	}
+	return size
+}
+
+func (h History) valid() bool {
+	return len(h.Changes) <= maxChanges && h.size(len(h.Changes)) <= maxHistoryBytes && h.Offset >= 0 && h.Offset < 1<<50 &&
+		!slices.ContainsFunc(h.Changes, func(c Change) bool { return c.Spares < 0 || c.Spares > 1<<50 })
+}
+
+// History returns the zero value for a seal that has none, or one that is past the limits.
+func (t *Trailer) History() History {
+	if !t.index.History.valid() {
+		return History{}
+	}
+	return t.index.History
+}
+
+// Cost is how many chunks a peer must read for the newest n changes.
+func (h History) Cost(n, chunkSize int) int64 {
+	return (max(h.size(n)-int64(len(h.Head)), 0) + int64(chunkSize) - 1) / int64(chunkSize)
+}
+
+// Spares is about how many chunks the newest n changes spare a fleet, at best.
+func (h History) Spares(n int) (chunks int64) {
+	for _, c := range h.Changes[:n] {
+		chunks = max(chunks, c.Spares)
+	}
+	return chunks
+}
+
+// Read returns the bytes of the newest n changes, from a seal of sealSize bytes. It calls readAt at most once, and fails only if that does.
+func (h History) Read(n int, sealSize int64, readAt func(off int64, buf []byte) error) ([]byte, error) {
+	rest := h.size(n) - int64(len(h.Head))
+	if rest <= 0 || h.Offset+rest > sealSize {
+		return h.Head, nil
+	}
+	b := append(make([]byte, 0, h.size(n)), h.Head...)[:h.size(n)]
+	return b, readAt(h.Offset, b[len(h.Head):])
+}
+
+// Holds reports whether some bytes begin with the newest n changes, undamaged.
+func (h History) Holds(n int, b []byte) bool {
+	for _, c := range h.Changes[:n] {
+		if c.size() > int64(len(b)) || uint32(xxh3.Hash(b[:c.size()])) != c.XXH3 {
+			return false
+		}
+		b = b[c.size():]
+	}
+	return true
+}
+
+// stream unzips one stream of the nth change, from bytes that Holds has accepted. It returns nil if that is absent, damaged or over limit.
+func (h History) stream(b []byte, nth, stream int, limit int64) []byte {
+	sizes := h.Changes[nth].Sizes
+	b = b[h.size(nth):]
+	for _, size := range sizes[:stream] {
+		b = b[size:]
+	}
+	plain, _ := inflate(b[:sizes[stream]], limit)
+	return plain
+}
+
+// patch applies one stream of each of the newest n changes, the oldest first. It returns nil if one of them does not apply.
+func (h History) patch(old, b []byte, n, stream int, limit int64) (_ []byte) {
+	for nth := n - 1; nth >= 0 && old != nil; nth-- {
+		old, _ = recipe.Patch(old, h.stream(b, nth, stream, limit), limit)
+	}
+	return old
+}
+
+// has reports whether each of the newest n changes has a stream.
+func (h History) has(n, stream int) bool {
+	return !slices.ContainsFunc(h.Changes[:n], func(c Change) bool { return c.Sizes[stream] == 0 })
+}
+
+// tableID names a table by the hashes of its pages. The ID of some more pages is this one's XOR theirs.
+func tableID(pages []byte) (id uint32) {
+	for hash := range slices.Chunk(pages, hashSize) {
+		id ^= binary.BigEndian.Uint32(hash)
+	}
+	return id
+}
+
+// Since returns how many changes lead here from the seal of a job, given that job's SealPages. It returns 0 if the history does not have that seal.
+func (h History) Since(sealPages []dataset.Hash) int {
+	ids, id := map[uint32]bool{}, uint32(0)
+	for _, hash := range sealPages { // the roots of any markers follow the pages
+		id ^= tableID(hash[:])
+		ids[id] = true
+	}
+	return 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return ids[c.Table] })
+}
+
+// Runs returns those that lead back through the newest n changes, from bytes that Holds has accepted. A change that is malformed counts as having none.
+func (h History) Runs(n int, b []byte) (all runs.Map) {
+	for nth := range n {
+		m, _ := runs.Decode(h.stream(b, nth, runsStream, runs.MaxEncoded))
+		if nth > 0 {
+			m = all.Through(m)
+		}
+		all = m
+	}
+	return all
+}
+
+// Table returns what the newest n changes make of an earlier table, or nil. The caller must check each page. size is that of this seal's table.
+func (h History) Table(n int, b, old []byte, size int64) []byte {
+	if !h.has(n, entriesStream) {
+		return nil
+	}
+	return h.patch(old, b, n, entriesStream, 2*max(size, int64(len(old))))
+}
+
+// NextListing makes this seal's listing of an earlier one, if that costs no more reads than ReadListing. Otherwise, or if the result does
+// not have the trailer's hash, it returns nil. It calls changes at most once, for the bytes of the newest n, and fails only if that does.
+func (t *Trailer) NextListing(old []byte, sealSize int64, chunkSize int, changes func(n int) ([]byte, error)) ([]byte, error) {
+	h, limit := t.History(), min(freeWeight+weightPerByte*sealSize, maxTextBytes)
+	if t.IsListing(old) {
+		return old, nil
+	} else if len(h.Changes) == 0 {
+		return nil, nil
+	}
+	plain := unzipListing(old, limit)
+	id := uint32(xxh3.Hash(plain))
+	n := 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return c.Listing == id })
+	if n == 0 || !h.has(n, namesStream) || (h.Cost(n, chunkSize)-1)*int64(chunkSize) >= t.index.Listing.Size+t.index.Writes.Size {
+		return nil, nil
+	}
+	b, err := changes(n)
+	if err != nil || !h.Holds(n, b) {
+		return nil, err
+	}
+	if plain = h.patch(plain, b, n, namesStream, limit); !t.isUnzippedListing(plain) {
+		return nil, nil
+	}
+	entries := len(plain) - int(t.index.Writes.Size)
+	listing := deflate(plain[:entries], flate.BestSpeed)
+	if leastSize(listingWeight(listing)) > sealSize {
+		return nil, nil
+	}
+	return append(listing, plain[entries:]...), nil
+}
+
+func (t *Trailer) isUnzippedListing(plain []byte) bool {
+	sum := sha256.Sum256(plain)
+	return plain != nil && bytes.Equal(sum[:], t.index.Unzipped) && int64(len(plain)) >= t.index.Writes.Size
+}
+
+// unzipListing returns a listing's entries, and then the times of writing that follow it. It returns nil if the entries are damaged or over limit.
+func unzipListing(b []byte, limit int64) []byte {
+	plain, rest := inflate(b, limit)
+	if plain == nil {
+		return nil
+	}
+	return append(plain, rest...)
+}
+
+// inflate unzips the stream with which b begins, and returns what follows it too. It returns nil if that is damaged or over limit.
+func inflate(b []byte, limit int64) (plain, rest []byte) {
+	zipped, out := bytes.NewReader(b), bytes.NewBuffer(make([]byte, 0, 3*len(b)+bytes.MinRead))
+	if n, err := out.ReadFrom(io.LimitReader(flate.NewReader(zipped), limit+1)); err != nil || n > limit {
+		return nil, nil
+	}
+	return out.Bytes(), b[len(b)-zipped.Len():]
+}
+
+func deflate(plain []byte, level int) []byte {
+	var zipped bytes.Buffer
+	w, _ := flate.NewWriter(&zipped, level) // the level is valid, and memory takes every write
+	w.Write(plain)
+	w.Close()
+	return zipped.Bytes()
+}

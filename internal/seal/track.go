@@ -1,0 +1,224 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/zeebo/xxh3"
+
+	"mete/internal/dataset"
+	"mete/internal/recipe"
+	"mete/internal/runs"
+)
+
+// This file is the publisher's side of history.go. It keeps each release's fingerprints, and works out the next change.
+//
+// The fingerprints are a section that only the next seal reads. For each file in the listing whose runs.RecordsSize
+// is not zero, it has a byte, and then those records. The byte is 1, or 0 if the file was not read and the records are empty.
+
+// Tracking asks for a seal that has fingerprints and a history.
+type Tracking struct {
+	// Before is the seal of the last release. It is nil for the first.
+	Before *Last
+	// Peers is about how many will read the history.
+	Peers int
+}
+
+// prints is the trailer's note of the fingerprints. They need no strong hash, as a wrong one gives only a wrong hint.
+type prints struct {
+	Offset int64  `json:"offset"`
+	Block  int    `json:"block"`
+	XXH3   uint64 `json:"xxh3,string"`
+}
+
+// splitPrints calls visit with the part of a section of fingerprints that each file has, if any. It returns the section's length, even if b is shorter.
+func splitPrints(files []dataset.File, block int, b []byte, visit func(file int, part []byte)) (length int64) {
+	for i := range files {
+		if size := runs.RecordsSize(files[i].Size, block); size > 0 {
+			if length += 1 + size; length <= int64(len(b)) {
+				visit(i, b[length-1-size:length])
+			}
+		}
+	}
+	return length
+}
+
+// takeTracks keeps the history and the fingerprints of a seal, unless they are absent or damaged.
+func (l *Last) takeTracks(t *Trailer, b []byte) {
+	l.history = t.History()
+	n := len(l.history.Changes)
+	if l.changes, _ = l.history.Read(n, int64(len(b)), readerOf(b)); !l.history.Holds(n, l.changes) {
+		l.history, l.changes = History{}, nil
+	}
+	p := t.index.Prints
+	if p.Block < runs.MinBlock || p.Block > runs.MaxBlock || p.Offset < 0 || p.Offset > int64(len(b)) {
+		return
+	}
+	b = b[p.Offset:]
+	length := splitPrints(l.files, p.Block, b, func(file int, part []byte) {
+		if f := l.files[file]; part[0] == 1 {
+			l.prints = append(l.prints, runs.Prints{File: runs.File{Name: f.Name, Size: f.Size}, Block: p.Block, Records: part[1:]})
+		}
+	})
+	if length > int64(len(b)) || xxh3.Hash(b[:length]) != p.XXH3 {
+		l.prints = nil
+	}
+}
+
+// A tracker follows the files of one seal while they are hashed. A nil one does nothing.
+type tracker struct {
+	Tracking
+	block   int
+	overlap int            // that each window needs
+	section []byte         // of fingerprints
+	parts   map[int][]byte // of that, by file
+	matcher *runs.Matcher
+
+	mu    sync.Mutex
+	found map[int][]runs.Run // by file, for each that was read
+}
+
+func newTracker(s Subject, layout *dataset.Layout) *tracker {
+	if s.Tracking == nil {
+		return nil
+	}
+	t := &tracker{Tracking: *s.Tracking, block: runs.BlockSize(layout.Bytes(), s.ChunkSize), parts: map[int][]byte{}, found: map[int][]runs.Run{}}
+	var old []runs.Prints
+	if t.Before != nil && len(t.Before.prints) > 0 {
+		old = t.Before.prints
+		// With another size, the files that are not read would lose their fingerprints.
+		if t.overlap = old[0].Block; t.overlap <= 4*t.block && t.block <= 4*t.overlap {
+			t.block = t.overlap
+		}
+	}
+	t.overlap, t.matcher = max(t.overlap, t.block), runs.NewMatcher(old)
+	t.section = make([]byte, splitPrints(layout.Files, t.block, nil, nil))
+	splitPrints(layout.Files, t.block, t.section, func(file int, part []byte) { t.parts[file] = part })
+	return t
+}
+
+// follows reports whether a file is to have fingerprints.
+func (t *tracker) follows(file int) bool { return t != nil && t.parts[file] != nil }
+
+// carry gives a file that is not read the fingerprints that it had, and reports whether it now has all that it needs. pieces are its hashes.
+func (t *tracker) carry(file int, f dataset.File, pieces []byte) bool {
+	if !t.follows(file) {
+		return true
+	} else if t.Before == nil || !bytes.Equal(t.Before.piecesOf(f.Name), pieces) {
+		return false
+	}
+	had := t.matcher.Prints(f.Name)
+	if had == nil || had.Block != t.block || had.Size != f.Size {
+		return false
+	}
+	t.parts[file][0] = 1
+	copy(t.parts[file][1:], had.Records)
+	return true
+}
+
+// add takes a window of a file that it follows. It is called from many goroutines.
+func (t *tracker) add(file int, f dataset.File, w runs.Window) {
+	p := runs.Prints{File: runs.File{Name: f.Name, Size: f.Size}, Block: t.block, Records: t.parts[file][1:]}
+	p.Add(w)
+	found := t.matcher.Match(p, w)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.parts[file][0] = 1
+	t.found[file] = append(t.found[file], found...)
+}
+
+// changedRuns returns the runs that peers have a use for, and about how many chunks those spare them.
+func (h *Hashed) changedRuns() (m runs.Map, spared int64) {
+	t, pieceSize, chunkSize := h.tracker, int64(h.layout.PieceSize()), int64(h.subject.ChunkSize)
+	m = runs.Map{}
+	for file, found := range t.found {
+		f, now := h.Files[file], h.Pieces(file)
+		was := t.Before.piecesOf(f.Name)
+		found = runs.WholeChunks(runs.Join(slices.Clone(found)), f.Size, chunkSize)
+		// Peers find a small file that was only renamed by its hash.
+		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(t.Before.piecesOf(found[0].Source.Name), now)
+		if bytes.Equal(was, now) || f.Size <= pieceSize && (len(found) == 0 || renamed) {
+			continue
+		}
+		m[runs.File{Name: f.Name, Size: f.Size}] = found
+		for at, from := 0, int64(0); at < len(now) && !renamed; at, from = at+hashSize, from+pieceSize {
+			if !bytes.HasPrefix(was[min(at, len(was)):], now[at:at+hashSize]) {
+				for r := range runs.Within(found, from, from+pieceSize) {
+					spared += r.Size
+				}
+			}
+		}
+	}
+	return m, (spared + chunkSize - 1) / chunkSize
+}
+
+// history returns the changes that lead to this seal, and their bytes. plain is its unzipped listing, and zipped the size of that as it is stored.
+func (h *Hashed) history(plain []byte, zipped int, pages []byte) ([]Change, []byte) {
+	before := h.tracker.Before
+	if before == nil {
+		return nil, nil
+	}
+	old := unzipListing(before.listing, maxTextBytes)
+	if bytes.Equal(old, plain) && bytes.Equal(before.pages, pages) {
+		return before.history.Changes, before.changes
+	}
+	c := Change{Listing: uint32(xxh3.Hash(old)), Table: tableID(before.pages)}
+	var parts [streams][]byte
+	var work sync.WaitGroup
+	work.Go(func() { parts[namesStream] = patchUnder(zipped, old, plain) })
+	// The fleet shares the table, but each peer reads the history for itself.
+	work.Go(func() {
+		parts[entriesStream] = patchUnder(len(h.table)/(2*max(h.tracker.Peers, 1)), before.table, h.table)
+	})
+	m, spared := h.changedRuns()
+	if len(m) > 0 {
+		parts[runsStream] = deflate(m.Encode(int64(h.subject.ChunkSize)), flate.DefaultCompression)
+	}
+	if work.Wait(); parts[entriesStream] != nil {
+		spared += int64(len(h.table) / h.subject.ChunkSize)
+	}
+	b := slices.Concat(parts[:]...)
+	for i, part := range parts {
+		c.Sizes[i] = uint32(len(part))
+	}
+	c.Spares, c.XXH3 = spared, uint32(xxh3.Hash(b))
+	all := History{Changes: append([]Change{c}, before.history.Changes...)}
+	for !all.valid() {
+		all.Changes = all.Changes[:len(all.Changes)-1]
+	}
+	return all.Changes, append(b, before.changes...)[:all.size(len(all.Changes))]
+}
+
+// patchUnder returns a zipped patch, or nil if that would not be shorter than limit.
+func patchUnder(limit int, old, now []byte) []byte {
+	const bestZip = 4 // which is more than names or hashes allow
+	if patch := recipe.Diff(old, now); len(patch) < bestZip*limit {
+		if patch = deflate(patch, flate.DefaultCompression); len(patch) < limit {
+			return patch
+		}
+	}
+	return nil
+}
+
+// track notes the history and the fingerprints in an index, and returns their sections, which are to lie from an offset on.
+func (h *Hashed) track(x *index, plain []byte, offset int) (sections [][]byte) {
+	t, chunk := h.tracker, h.subject.ChunkSize
+	sum := sha256.Sum256(plain)
+	x.Unzipped, x.Prints = sum[:], prints{int64(offset), t.block, xxh3.Hash(t.section)}
+	changes, b := h.history(plain, int(x.Listing.Size+x.Writes.Size), x.Pages)
+	head := min(len(b), chunk/4, maxHead)
+	var padding []byte
+	if offset += len(t.section); head < len(b) {
+		padding = make([]byte, (chunk-offset%chunk)%chunk)
+	}
+	if len(changes) > 0 {
+		x.History = History{changes, b[:head], int64(offset + len(padding))}
+	}
+	return [][]byte{t.section, padding, b[head:]}
+}
+
+// maxHead bounds History.Head, however large a chunk is.
+const maxHead = 64 << 10
