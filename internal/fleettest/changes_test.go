@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"mete/internal/event"
@@ -132,6 +134,15 @@ func (e *editor) expect(what string, got, most int) {
 	e.Helper()
 	if e.Logf("%s: %d", what, got); got > most {
 		e.Errorf("%s: got %d, want at most %d:\n%s", what, got, most, e.Peers[0].Output())
+	}
+}
+
+// expectRoom bounds what the large file takes of a disk.
+func (e *editor) expectRoom(bytes int) {
+	e.Helper()
+	info, err := os.Stat(filepath.Join(e.Peers[0].Out, "big"))
+	if e.Must(err); runtime.GOOS == "linux" {
+		e.expect("bytes on the disk", int(info.Sys().(*syscall.Stat_t).Blocks)*512, bytes)
 	}
 }
 
@@ -361,7 +372,7 @@ func TestGapsThatWereSavedAreNotBoughtAgain(t *testing.T) {
 	}
 }
 
-func TestPiecesOfZerosCostNoReadOrTransfer(t *testing.T) {
+func TestPiecesOfZerosCostNoReadTransferOrRoom(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"given", "found", "published"} {
 		t.Run(way, func(t *testing.T) {
@@ -372,12 +383,14 @@ func TestPiecesOfZerosCostNoReadOrTransfer(t *testing.T) {
 				data, _ := e.sync(e.Peers)
 				e.expect("chunks read", data, 40)
 				e.expect("bytes from other peers", int(e.Peers[0].Events(event.Done)[0].MovedBytes), 45*ChunkSize)
+				e.expectRoom(100 * ChunkSize)
 
 				e.files["big"] = make([]byte, editedChunks*ChunkSize+7) // so data becomes zeros, and zeros data
 				e.overwrite("big", 1000*ChunkSize, 20*ChunkSize)
 				e.release()
 				data, _ = e.sync(e.Peers)
 				e.expect("chunks read on the next night", data, 20)
+				e.expectRoom(100 * ChunkSize)
 			})
 		})
 	}

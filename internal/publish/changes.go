@@ -8,6 +8,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/digest"
 	"mete/internal/repo"
+	"mete/internal/runs"
 )
 
 // A Change is a file, a link or an empty folder that differs from the current release in more than its time.
@@ -60,6 +61,7 @@ func (r *Repository) preview(ctx context.Context, t *tree, s *state) (Preview, e
 			return Preview{}, err
 		}
 		preview.Against = s.Current.Name
+		base.isLast = slices.IndexFunc(s.list.Releases, named(s.Current.Name)) == len(s.list.Releases)-1
 	}
 	preview.Changes = base.changes(t)
 	for _, c := range preview.Changes {
@@ -74,6 +76,7 @@ type base struct {
 	sums     []digest.Sum        // of each, or zero if no catalog has it
 	contents map[digest.Sum]bool // of whole files, which nodes find under any name
 	pieces   map[uint64]bool     // by pieceID
+	isLast   bool                // the tree's runs lead straight to it
 }
 
 func (r *Repository) readBase(ctx context.Context, s *state, b *base) error {
@@ -136,17 +139,25 @@ func (b *base) changes(t *tree) (changes []Change) {
 	return changes
 }
 
-// reads returns the size of the pieces of a file that the base lacks.
+// reads returns the size of the pieces of a file that the base lacks, less their runs.
 func (b *base) reads(t *tree, file int) (reads int64) {
 	if b.contents[t.Sums[file]] {
 		return 0
 	}
-	left := t.Files[file].Size
+	var known []runs.Run
+	if b.isLast {
+		known = t.Runs(file)
+	}
+	var from int64
 	for entry := range slices.Chunk(t.Pieces(file), len(dataset.Hash{})) {
-		size := min(left, int64(t.cut.PieceSize))
-		if left -= size; !b.pieces[pieceID(entry)] {
-			reads += size
+		to := min(from+int64(t.cut.PieceSize), t.Files[file].Size)
+		if !b.pieces[pieceID(entry)] {
+			reads += to - from
+			for r := range runs.Within(known, from, to) {
+				reads -= r.Size
+			}
 		}
+		from = to
 	}
 	return reads
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
@@ -13,10 +14,12 @@ import (
 	"mete/internal/state"
 )
 
-// takeHints returns what the job's seal says that may spare reads. It gives the import the table, if that can be made of the last copy's.
+// takeHints returns what the job's seal says that may spare reads. It tells the store where files have holes,
+// and gives the import the table, if that can be made of the last copy's.
 func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	peer := &t.peer
-	if h.Zeros = peer.Zeros(); !peer.HasHistory() || peer.Base == "" {
+	h.Zeros = peer.Zeros()
+	if peer.Policy.Holes = holesOf(peer.Job.Layout, h.Zeros); !peer.HasHistory() || peer.Base == "" {
 		return h
 	}
 	last := depot.LastCopy(peer.Base)
@@ -34,6 +37,21 @@ func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	h.Runs = onlyFrom(last, change.Runs)
 	h.Open = func(f runs.File) (draft.OldFile, error) { return disk.OpenPlain(disk.Join(top, f.Name), f.Size) }
 	return h
+}
+
+// holesOf joins pieces of zeros into spans of their files.
+func holesOf(layout *dataset.Layout, zeros bitset.Set) map[string][]disk.Span {
+	holes := map[string][]disk.Span{}
+	for piece := range zeros.All() {
+		at := layout.Piece(piece)
+		name, end := layout.Files[at.File].Name, at.Offset+int64(at.Size)
+		if spans := holes[name]; len(spans) > 0 && spans[len(spans)-1].To == at.Offset {
+			spans[len(spans)-1].To = end
+		} else {
+			holes[name] = append(spans, disk.Span{From: at.Offset, To: end})
+		}
+	}
+	return holes
 }
 
 // onlyFrom drops the runs whose sources are not on the last copy's record. So no seal can have any other file read.

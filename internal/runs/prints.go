@@ -33,7 +33,7 @@ const (
 )
 
 // BlockSize suggests the size of a block. It is a quarter of a chunk, so that an edit costs little more than the chunks that
-// it touches. In a large release it grows, first to a whole chunk and then beyond, to keep the fingerprints within 100 MB.
+// it touches. In a large release it grows, first to a whole chunk and then beyond, to keep the fingerprints of 4 TB within 100 MB.
 func BlockSize(dataSize int64, chunkSize int) int {
 	const ample, most = 4 << 20, 16 << 20 // blocks
 	block := chunkSize

@@ -130,14 +130,21 @@ func (t *tracker) add(file int, f dataset.File, w runs.Window) {
 	t.found[file] = append(t.found[file], found...)
 }
 
+// Runs returns those that lead from one of Files back to the seal before, in whole chunks. There are none unless the file was read.
+func (h *Hashed) Runs(file int) []runs.Run {
+	if h.tracker == nil {
+		return nil
+	}
+	return runs.WholeChunks(runs.Join(slices.Clone(h.tracker.found[file])), h.Files[file].Size, int64(h.subject.ChunkSize))
+}
+
 // changedRuns returns the runs that peers have a use for, and about how many chunks those spare them.
 func (h *Hashed) changedRuns() (m runs.Map, spared int64) {
 	t, pieceSize, chunkSize := h.tracker, int64(h.layout.PieceSize()), int64(h.subject.ChunkSize)
 	m = runs.Map{}
-	for file, found := range t.found {
-		f, now := h.Files[file], h.Pieces(file)
+	for file := range t.found {
+		f, now, found := h.Files[file], h.Pieces(file), h.Runs(file)
 		was := t.Before.piecesOf(f.Name)
-		found = runs.WholeChunks(runs.Join(slices.Clone(found)), f.Size, chunkSize)
 		// Peers find a small file that was only renamed by its hash.
 		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(t.Before.piecesOf(found[0].Source.Name), now)
 		if bytes.Equal(was, now) || f.Size <= pieceSize && (len(found) == 0 || renamed) {

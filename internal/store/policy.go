@@ -1,6 +1,10 @@
 package store
 
-import "io/fs"
+import (
+	"io/fs"
+
+	"mete/internal/disk"
+)
 
 // A Policy is the operator's say in what happens at the output.
 type Policy struct {
@@ -25,6 +29,8 @@ type Policy struct {
 	// LateModes, if not nil, asks the vault for folders' modes that are newer than those, just before they are applied. The vault
 	// may be one that cannot be asked. known says that it has answered in an earlier run.
 	LateModes func(known bool) (modes map[string]fs.FileMode, top fs.FileMode, answered bool)
+	// Holes has, by name, the spans of files that are said to hold only zeros, in order; see holes.go.
+	Holes map[string][]disk.Span
 	// Handover, if not nil, is from a store that this process has just closed at this output.
 	Handover *Handover
 	// SetAside, if not nil, is told where things were put that mete would not
