@@ -1,0 +1,17 @@
+package planted
+
+// These lie in a seal's history, and in the pieces that are built from it.
+var inChanges = []mutant{
+	{"a patched listing goes unchecked", "seal/history.go", "plain != nil && bytes.Equal(sum[:], t.index.Unzipped)", "plain != nil && !bytes.Equal(sum[:], nil)",
+		"seal.TestAPatchThatGivesAnotherListingIsNotBelieved", "the patch was believed"},
+	{"a wrong draft is not read again", "depot/drafts.go", "r != nil && len(r.drafted) > 0", "r != nil && false",
+		"fleettest.TestWrongRunsCostNoMoreThanNone", "reads of one chunk by one peer: got 2"},
+	{"a wrong run makes a piece lost", "protocol/verify/disk.go", "s.lost.Put(i, !s.sought.Has(i))", "s.lost.Add(i)",
+		"fleettest.TestWrongRunsCostNoMoreThanNone", "chunks read: got"},
+	{"a missed night's runs are not followed", "seal/history.go", "m = all.Through(m)", "m = all",
+		"seal.TestAHistoryLeadsFromEachEarlierSealThatItKeeps", "is wrong"},
+	{"a hole hides a piece's bytes", "store/holes.go", " || !disk.AllZeros(data) {", " {",
+		"store.TestHolesTakeNoRoomAndHideNoBytes", "the file is wrong"},
+	{"a hole keeps the bytes that were there", "store/holes.go", "disk.Span{From: at.Offset, To: at.Offset + int64(at.Size)}", "disk.Span{From: at.Offset, To: at.Offset + 1}",
+		"store.TestHolesTakeNoRoomAndHideNoBytes", "the file is wrong"},
+}
