@@ -250,8 +250,11 @@ func TestANodeListsForItselfWhereItSeesAnotherTree(t *testing.T) {
 		return files
 	}
 	for name, differ := range map[string]func(t *testing.T, lister, asker *member){
-		"another source": func(_ *testing.T, _, asker *member) {
-			asker.view.scope = "another"
+		"another source": func(t *testing.T, _, asker *member) {
+			for above := []mesh.Target(nil); len(above) == 0; { // each source has its own order
+				asker.view.scope += "!"
+				above, _ = asker.fleet.listers(t.Context(), asker.offerFor(t.Context(), asker.fleet).key)
+			}
 			asker.view.files.Store(treeOf("1"))
 		},
 		"another newest file": func(_ *testing.T, _, asker *member) { asker.view.files.Store(newest("1", 99)) },
@@ -301,6 +304,24 @@ func TestAMirrorWhoseMarkerHasOvertakenItsDataMisleadsOnlyItsOwnReaders(t *testi
 			})
 		})
 	}
+}
+
+func TestAListingBeginsAfterTheQuestion(t *testing.T) {
+	run(t, 2, 1, func(t *testing.T, members []*member) {
+		var earlier sync.WaitGroup
+		defer earlier.Wait()
+		before := members[0].lister.requests.Load()
+		earlier.Go(func() { members[0].List(t.Context()) })
+		for members[0].lister.requests.Load() == before {
+			time.Sleep(time.Millisecond)
+		}
+		for _, m := range members {
+			m.view.files.Store(treeOf("changed"))
+		}
+		if members[1].lists(t, time.Minute) {
+			t.Error("it has listed for itself")
+		}
+	})
 }
 
 func TestAListerIsNotBelievedForEverThatTheTreeIsChanging(t *testing.T) {
