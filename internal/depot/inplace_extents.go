@@ -7,19 +7,13 @@ package depot
 import (
 	"slices"
 
-	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
 
-// InPlace says what an import has left in the places of the pieces that a job lacks.
-type InPlace struct {
-	// Roots has, by piece, the root of the last version's bytes there.
-	Roots map[int]dataset.Hash
-	// Packs has those whose KeepMembers record the import has just made. It may be nil.
-	Packs bitset.Set
-}
+// InPlace has, by piece, the roots of what an import has left in the places of the pieces that a job lacks.
+type InPlace map[int]MemberRoots
 
 // Expect takes over what is in place. Call it before any piece is written.
 func (d *Depot) Expect(p InPlace) { d.inPlace = p }
@@ -29,15 +23,13 @@ func (d *Depot) Expect(p InPlace) { d.inPlace = p }
 func (d *Depot) InPlace(piece int) []dataset.Hash {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	kept := d.partials[piece]
-	if root, ok := d.inPlace.Roots[piece]; ok && len(kept) == 0 {
-		return []dataset.Hash{root}
-	} else if d.inPlace.Packs == nil || !d.inPlace.Packs.Has(piece) || len(kept) != 1 || kept[0].members == "" {
+	claimed := d.inPlace[piece]
+	if claimed == nil || slices.ContainsFunc(d.partials[piece], func(p partial) bool { return p.members == "" }) { // those may lie over it
 		return nil
 	}
-	roots := make([]dataset.Hash, len(kept[0].members)/d.job.RootSize())
+	roots := make([]dataset.Hash, len(claimed)/d.job.RootSize())
 	for nth := range roots {
-		copy(roots[nth][:d.job.RootSize()], kept[0].members[nth*d.job.RootSize():])
+		roots[nth] = claimed.Root(d.job, nth)
 	}
 	return roots
 }
@@ -48,13 +40,6 @@ func (d *Depot) Stayed(file int) int64 {
 	defer d.mu.Unlock()
 	first, _ := d.job.Layout.FilePieces(file)
 	return int64(max(d.stayed[file]-first, 0)) * int64(d.job.Layout.PieceSize())
-}
-
-// unsettlePlace withdraws the claims about a piece. The lock is held.
-func (d *Depot) unsettlePlace(piece int) {
-	if delete(d.inPlace.Roots, piece); d.inPlace.Packs != nil {
-		d.inPlace.Packs.Remove(piece)
-	}
 }
 
 // PutUnread is Put for a piece whose data lacks some extents, because they are in place. unread has the roots of those, and zeros for the others.
@@ -79,17 +64,19 @@ func (d *Depot) build(e step.Store, roots []dataset.Hash, stays []bool) error {
 		members = EncodeMembers(d.job, roots)
 		NotePack(d.Store, e.Root, members)
 	}
-	for nth, root := range d.InPlace(e.Index) {
+	claims := d.InPlace(e.Index)
+	d.mu.Lock()
+	for nth, root := range claims {
 		if root != (dataset.Hash{}) && root != roots[nth] {
-			d.mu.Lock()
-			d.unsettlePlace(e.Index)
-			d.mu.Unlock()
-		} else if file := d.job.Layout.Piece(e.Index).File; members == nil {
-			d.mu.Lock()
-			d.stayed[file] = max(d.stayed[file], e.Index+1)
-			d.mu.Unlock()
+			claims = nil
 		}
 	}
+	if file := d.job.Layout.Piece(e.Index).File; claims == nil {
+		delete(d.inPlace, e.Index)
+	} else if members == nil {
+		d.stayed[file] = max(d.stayed[file], e.Index+1)
+	}
+	d.mu.Unlock()
 	d.witnessWrite(store.Piece(e.Held), e.Why, e.Stamp, members)
 	return d.WriteExtents(store.Piece(e.Held), e.Data, stays)
 }
@@ -109,7 +96,7 @@ func (d *Depot) ReadKept(piece int) []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.confirmed[piece] = intact; !intact {
-		d.unsettlePlace(piece)
+		delete(d.inPlace, piece)
 		return nil
 	}
 	return data

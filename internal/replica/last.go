@@ -4,10 +4,10 @@ package replica
 // say which roots that version has, and the node leaves alone each piece that turns out to have the same.
 
 import (
-	"maps"
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/facts"
 	"mete/internal/job"
@@ -56,18 +56,21 @@ func (h *importer) superseded(file int, all []facts.Fact) (versions []string) {
 	return versions
 }
 
-// beginAsLast follows the import of all files. It returns, by piece, the roots of what it has put in place.
-func (h *importer) beginAsLast() (map[int]dataset.Hash, error) {
-	roots := map[int]dataset.Hash{}
+// beginAsLast follows the import of all files. It notes the roots of what it has put in place.
+func (h *importer) beginAsLast() error {
 	for file, last := range h.last {
 		if h.begun[file] {
 			continue
-		} else if begun, err := h.store.BeginAsLast(disk.OS, file, last.size); err != nil {
-			return nil, err
+		}
+		begun, err := h.store.BeginAsLast(disk.OS, file, last.size)
+		if err != nil {
+			return err
 		} else if begun {
-			maps.Copy(roots, last.roots)
+			for piece, root := range last.roots {
+				h.inPlace[piece] = depot.EncodeMembers(h.job, []dataset.Hash{root})
+			}
 		}
 	}
 	h.last = nil
-	return roots, h.store.ReleaseTwin()
+	return h.store.ReleaseTwin()
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"mete/internal/background"
-	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
@@ -72,13 +71,12 @@ func (h *importer) lacksFile(file int) bool {
 	return h.lacks(file, first, end)
 }
 
-// recordPacks follows the import of all files. It returns the packs of which it has kept only some.
-func (h *importer) recordPacks() (incomplete bitset.Set) {
+// recordPacks follows the import of all files.
+func (h *importer) recordPacks() {
 	h.present = map[int]int{}
 	if h.members == nil || h.known == nil {
-		return nil
+		return
 	}
-	incomplete = bitset.New(len(h.held))
 	records := len(h.job.Files)*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
 	background.MakeRoom(2 * records)
 	h.store.ExpectRecords(len(h.held), records)
@@ -86,10 +84,8 @@ func (h *importer) recordPacks() (incomplete bitset.Set) {
 	for piece, held := range h.held {
 		if !held && h.job.Layout.Piece(piece).Pack {
 			h.recordPack(piece, roots, kept)
-			incomplete.Put(piece, !h.held[piece] && !h.kept(piece))
 		}
 	}
-	return incomplete
 }
 
 // recordPack is given two empty buffers.
@@ -108,7 +104,9 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 	if some && !(whole && all.settled) && !h.kept(piece) {
 		depot.KeepMembers(h.store, piece, depot.EncodeMembers(h.job, kept))
 	}
-	if whole {
+	if !whole && h.present[piece] > 0 && !h.kept(piece) {
+		h.inPlace[piece] = depot.EncodeMembers(h.job, roots)
+	} else if whole {
 		if all.settled { // or else the seal may refute the pack, and have it fetched
 			delete(h.present, piece)
 		}
