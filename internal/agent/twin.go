@@ -117,26 +117,32 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 	}})
 }
 
+// patchedNote names the large files that a version has changed.
+var patchedNote = state.Gob[[]string]("note-patched")
+
+// notePatched follows an import. A later one, after a restart, knows only of the files that are unfinished.
+func (s *versions) notePatched(v version, names []string) {
+	if noted, _ := patchedNote.Read(s.path(v)); len(names) > len(noted) {
+		_ = patchedNote.Write(s.path(v), names) // or else the next night copies them
+	}
+}
+
 // worthCopying says which files a twin needs its own copy of, on a disk without clones. Where versions may share files by links,
-// that is each large one which is likely to be patched: the last release has changed it, or it is most of the dataset.
+// that is each large one which is likely to be patched: the last release has changed it, or it is most of the agent's first.
 func (a *agent) worthCopying(v version, root string) func(name string, info disk.Info) bool {
 	if !a.mayLink(v, version{}) {
 		return func(string, disk.Info) bool { return true }
 	}
-	all, _ := a.versions.list()
-	total := sync.OnceValue(func() int64 {
-		var bytes atomic.Int64
-		if outline, err := depot.ReadOutline(root); err == nil {
-			outline.MayList(func(f dataset.File) bool { return bytes.Add(f.Size) < 0 })
-		}
-		return bytes.Load()
-	})
+	patched, _ := patchedNote.Read(root)
+	slices.Sort(patched)
+	var total atomic.Int64
+	outline, err := depot.ReadOutline(root)
+	first := err == nil && a.versions.uses([]version{v})[v].Turn == 1
+	if first {
+		outline.MayList(func(f dataset.File) bool { return total.Add(f.Size) < 0 })
+	}
 	return func(name string, info disk.Info) bool {
-		if info.Size < leastPatched {
-			return false
-		}
-		return 2*info.Size > total() || info.Links == 1 && slices.ContainsFunc(all, func(other version) bool {
-			return other != v && !gone(disk.Join(a.versions.path(other), name))
-		})
+		_, found := slices.BinarySearch(patched, name)
+		return info.Size >= leastPatched && (found || first && 2*info.Size > total.Load())
 	}
 }

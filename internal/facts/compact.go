@@ -83,9 +83,8 @@ func (l *Log) Compact(j *job.Job, t Terms, read ReadFunc, heirs []*Log) error {
 	defer index.Close()
 	_, err := Scan(l.folder, func(record []Fact) {
 		for facts := range ByFile(record) {
-			// A seal's own versions tell nothing of the vault's, which a later job may go by again.
 			file, ok := find(facts[0].File.Name)
-			if ok && (judge.Same(file, facts[0]) || judge.seal != 0 && j.Files[file].Object == "" && facts[0].File.Object != "" && judge.Related(file, facts[0])) {
+			if ok && (judge.Same(file, facts[0]) || judge.mayBeOtherwiseNamed(file, facts[0])) {
 				index.Add(file, facts)
 				continue
 			}
@@ -104,6 +103,16 @@ func (l *Log) Compact(j *job.Job, t Terms, read ReadFunc, heirs []*Log) error {
 		return err
 	}
 	return l.replace(judge, index, read, summary)
+}
+
+// mayBeOtherwiseNamed reports whether a fact may be about a file's very bytes, under the other kind of version. A seal's
+// own versions and the vault's tell nothing of each other, and a later job may go by either again.
+func (j *Judge) mayBeOtherwiseNamed(file int, f Fact) bool {
+	is := &j.job.Files[file]
+	if is.Object != "" {
+		return madeBySeal(f) && f.File.Size == is.Size && f.Why.Kind == Read
+	}
+	return j.seal != 0 && f.File.Object != "" && j.Related(file, f)
 }
 
 // replace writes both files anew. The caller holds syncing and writing.

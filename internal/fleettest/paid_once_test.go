@@ -20,7 +20,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
@@ -353,30 +352,12 @@ func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 }
 
 // Each of these once failed. In 1231 a file changes after an unfinished sealed job, whose bytes a later job tried beside its own reads.
+// In 10660 a peer reads under a seal that was made without the vault, finishes twice with no seal, and then moves to the direct rule.
 func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331} {
+	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
 	}
-}
-
-// In this sequence a peer reads under a seal that was made without the vault, finishes twice with no seal, and then moves to the direct rule.
-func TestOwnReadsUnderAnOfflineSealOutlastAJobWithNone(t *testing.T) {
-	Run(t, 2, func(f *Fleet) {
-		var broken error
-		s := newSequence(f, 10660)
-		f.Vault.Config.OnRead = func(peer, file string, nth int64) {
-			s.served(peer, file, nth)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if len(s.again) > 0 {
-				broken = fmt.Errorf("bought again: %v", s.again)
-				clear(s.again)
-			}
-		}
-		s.play()
-		knownbug.Expect(f.T, "offline-seals-reads-are-rebought", broken)
-	})
 }

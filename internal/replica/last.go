@@ -14,10 +14,11 @@ import (
 	"mete/internal/seal"
 )
 
-// A lastVersion is what the last copy has under the name of one of the job's large files.
+// A lastVersion is what the last copy's log says of some version of one of the job's large files.
 type lastVersion struct {
-	size  int64
+	dataset.File
 	roots map[int]dataset.Hash // by the job's piece
+	there bool                 // the last copy's record says that it has this version
 }
 
 // noteLast takes some facts about one file from the last copy's log.
@@ -27,18 +28,22 @@ func (h *importer) noteLast(file int, some []facts.Fact) {
 	if end-first < 2 || h.known.judge.Same(file, some[0]) {
 		return
 	}
+	at := slices.IndexFunc(h.last[file], func(v *lastVersion) bool { return v.Same(*some[0].File) })
+	if at < 0 {
+		at, h.last[file] = len(h.last[file]), append(h.last[file], &lastVersion{File: *some[0].File, roots: map[int]dataset.Hash{}})
+	}
 	for _, f := range some {
-		if !f.Why.Final || !facts.IsRoot(h.job, file, f) {
-			continue
+		piece := first + int(f.Off/int64(layout.PieceSize()))
+		if f.Why.Final && facts.IsRoot(h.job, file, f) && piece < end && int64(layout.Extent(file, piece).Size) == f.Len {
+			h.last[file][at].roots[piece] = f.Hash
 		}
-		last := h.last[file]
-		if last.roots == nil || last.size != f.File.Size {
-			last = lastVersion{f.File.Size, map[int]dataset.Hash{}}
-		}
-		if piece := first + int(f.Off/int64(layout.PieceSize())); piece < end && int64(layout.Extent(file, piece).Size) == f.Len {
-			last.roots[piece] = f.Hash
-		}
-		h.last[file] = last
+	}
+}
+
+// listLast takes an entry of the last copy's record. Calls for different files may overlap.
+func (h *importer) listLast(file int, was dataset.File) {
+	for _, v := range h.last[file] {
+		v.there = v.Same(was)
 	}
 }
 
@@ -56,21 +61,24 @@ func (h *importer) superseded(file int, all []facts.Fact) (versions []string) {
 	return versions
 }
 
-// beginAsLast follows the import of all files. It notes the roots of what it has put in place.
-func (h *importer) beginAsLast() error {
-	for file, last := range h.last {
-		if h.begun[file] {
+// beginAsLast follows the import of all files. It notes the roots of what it has put in place, and returns Imported.Patched.
+func (h *importer) beginAsLast() (patched []string, err error) {
+	for file, versions := range h.last {
+		at := slices.IndexFunc(versions, func(v *lastVersion) bool { return v.there })
+		if at < 0 {
+			continue
+		} else if patched = append(patched, h.job.Files[file].Name); h.begun[file] {
 			continue
 		}
-		begun, err := h.store.BeginAsLast(disk.OS, file, last.size)
+		begun, err := h.store.BeginAsLast(disk.OS, file, versions[at].Size)
 		if err != nil {
-			return err
+			return nil, err
 		} else if begun {
-			for piece, root := range last.roots {
+			for piece, root := range versions[at].roots {
 				h.inPlace[piece] = depot.EncodeMembers(h.job, []dataset.Hash{root})
 			}
 		}
 	}
 	h.last = nil
-	return h.store.ReleaseTwin()
+	return patched, h.store.ReleaseTwin()
 }

@@ -288,7 +288,9 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 	outline.MayList(func(was dataset.File) bool {
 		files := h.known.renamed[was.Name]
 		if file, ok := names.Find(was.Name); ok {
-			files = append(slices.Clip(files), int32(file))
+			if files = append(slices.Clip(files), int32(file)); h.store != nil && p.root == h.store.LastCopy() {
+				h.listLast(file, was)
+			}
 		}
 		for _, file := range files {
 			if list(int(file), &was); was.Mode != j.Files[file].Mode {

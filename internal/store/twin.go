@@ -4,13 +4,14 @@ package store
 // stage, by one rename, and then writes only what differs. No reader has ever been able to reach it.
 //
 // Nothing rests on a twin. It holds only bytes that its output has too, it may be removed at any time, and
-// a job reads back whatever it keeps of it. It appears under its name only when it is complete and durable.
+// a job reads back whatever it keeps of it. It appears under its name only when the bytes of its files are durable.
 
 import (
 	"cmp"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -36,17 +37,20 @@ func HasTwin(out string) bool {
 	return exists
 }
 
-// DropTwin removes an output's twin, and reports whether there was one. It may be called while one is being built.
+// DropTwin removes an output's twin, or what a kill has left of one, and reports whether there was any. None may be being built.
 func DropTwin(out string) (dropped bool) {
 	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return false
 	}
-	// A job may be taking the twin, so it first loses its name.
-	_ = disk.RemoveAll(h.fs, h.path(state.OldTwin))
-	dropped = h.fs.Move(h.path(state.Twin), h.path(state.OldTwin)) == nil
-	_ = disk.RemoveAll(h.fs, h.path(state.OldTwin)) // or else the next call does
-	return dropped
+	_, dropped, _ = disk.Stat(h.fs, h.path(state.PartialTwin))
+	// A job may be taking the twin, so that first loses its name. What cannot be removed is left to the next call.
+	if disk.RemoveAll(h.fs, h.path(state.PartialTwin)) != nil {
+		return false
+	} else if h.fs.Move(h.path(state.Twin), h.path(state.PartialTwin)) != nil {
+		return dropped
+	}
+	return disk.RemoveAll(h.fs, h.path(state.PartialTwin)) == nil
 }
 
 // BuildTwin gives a published output a twin of the files that are as mete left them. It builds none on a disk
@@ -60,7 +64,7 @@ func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (err error) {
 	if r == nil {
 		return err
 	}
-	b := &twinBuilder{home: h, plan: plan, top: h.path(state.NewTwin), buf: disk.StoredBuffer(copyBytes)}
+	b := &twinBuilder{home: h, plan: plan, top: h.path(state.PartialTwin), buf: disk.StoredBuffer(copyBytes)}
 	defer disk.RemoveAll(h.fs, b.top)
 	if err := cmp.Or(disk.RemoveAll(h.fs, b.top), plan.Step()); err != nil {
 		return err
@@ -83,14 +87,14 @@ type twinBuilder struct {
 	buf       []byte
 	cloneless bool
 	begun     bool     // top exists
-	unsynced  []string // files and folders
+	unsynced  []string // files. A name that a power cut takes is only a file that the twin lacks
 	bytes     int64    // copied since the last step
 }
 
 func (b *twinBuilder) add(name string, e entry) error {
 	from, to := disk.Join(b.out, name), disk.Join(b.top, name)
 	if e.Type.IsDir() {
-		b.begun, b.unsynced = true, append(b.unsynced, to)
+		b.begun = true
 		return disk.MakeFolders(b.fs, b.dir, to)
 	}
 	info, exists, _ := disk.Stat(b.fs, from)
@@ -104,10 +108,11 @@ func (b *twinBuilder) add(name string, e entry) error {
 		}
 		return cmp.Or(err, disk.RemoveAll(b.fs, to))
 	}
-	if b.begun, b.unsynced = true, append(b.unsynced, to); len(b.unsynced) >= twinStepFiles {
-		err = b.step()
+	b.begun, b.unsynced = true, append(b.unsynced, to)
+	if err := b.fs.SetTime(to, info.Modified); err != nil || len(b.unsynced) < twinStepFiles {
+		return err
 	}
-	return cmp.Or(err, b.fs.SetTime(to, info.Modified))
+	return b.step()
 }
 
 // duplicate clones a file, or copies it if the plan says so. A copy has holes in place of long runs of zeros.
@@ -153,7 +158,13 @@ func (b *twinBuilder) step() error {
 		}
 	}
 	if errors.Is(err, errors.ErrUnsupported) {
-		err = disk.Each(b.fs, len(names), func(fsys disk.FS, i int) error { return fsys.SyncDir(names[i]) })
+		err = disk.Each(b.fs, len(names), func(fsys disk.FS, i int) error {
+			f, err := fsys.OpenFile(names[i], os.O_RDWR)
+			if err != nil {
+				return err
+			}
+			return errors.Join(f.Sync(), f.Close())
+		})
 	}
 	for _, name := range names {
 		disk.EvictFile(b.fs, name, copyBytes+twinStepBytes)
@@ -177,6 +188,7 @@ func (s *Store) TakeTwin() error {
 	if s.fs.Move(twin, taken) != nil {
 		return nil // the job does without
 	}
+	t.relisted(filepath.Dir(twin)) // or else a power cut could give it back its name, with the job's writes
 	var mu sync.Mutex
 	var unwanted []string
 	err = disk.WalkNames(s.fs, taken, func(_ disk.FS, name string, info disk.Info) error {
