@@ -14,7 +14,6 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/depot"
-	"mete/internal/disk"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -35,7 +34,7 @@ type twinKeeper struct {
 	tried version // the last that it was begun for, since the last sync began
 }
 
-// haltTwin ends any building, which leaves nothing behind. A twin that is complete stays, for the sync that is about to begin.
+// haltTwin ends any building. The files that are finished stay, for the sync that is about to begin.
 func (a *agent) haltTwin() {
 	a.twins.mu.Lock()
 	defer a.twins.mu.Unlock()
@@ -94,6 +93,7 @@ func (t *target) tendTwin(ctx context.Context) {
 		if backoff.Sleep(ctx, twinDelay) != nil {
 			return
 		} else if err := t.buildTwin(ctx, v); err != nil && ctx.Err() == nil {
+			store.DropTwin(t.versions.path(v))
 			t.Log.Info("the next release is not being prepared for, so it will take longer", "why", err)
 		}
 	})
@@ -103,7 +103,7 @@ var errNoRoomForTwin = errors.New("that would leave under an eighth of the disk 
 
 func (a *agent) buildTwin(ctx context.Context, v version) error {
 	root, err := state.Locate(a.versions.path(v))
-	if err != nil || store.HasTwin(root) {
+	if err != nil {
 		return err
 	}
 	began := time.Now()
@@ -129,9 +129,9 @@ func (s *versions) notePatched(v version, names []string) {
 
 // worthCopying says which files a twin needs its own copy of, on a disk without clones. Where versions may share files by links,
 // that is each large one which is likely to be patched: the last release has changed it, or it is most of the agent's first.
-func (a *agent) worthCopying(v version, root string) func(name string, info disk.Info) bool {
+func (a *agent) worthCopying(v version, root string) func(name string, size int64) bool {
 	if !a.mayLink(v, version{}) {
-		return func(string, disk.Info) bool { return true }
+		return func(string, int64) bool { return true }
 	}
 	patched, _ := patchedNote.Read(root)
 	slices.Sort(patched)
@@ -141,8 +141,8 @@ func (a *agent) worthCopying(v version, root string) func(name string, info disk
 	if first {
 		outline.MayList(func(f dataset.File) bool { return total.Add(f.Size) < 0 })
 	}
-	return func(name string, info disk.Info) bool {
+	return func(name string, size int64) bool {
 		_, found := slices.BinarySearch(patched, name)
-		return info.Size >= leastPatched && (found || first && 2*info.Size > total.Load())
+		return size >= leastPatched && (found || first && 2*size > total.Load())
 	}
 }

@@ -66,7 +66,7 @@ func (h *importer) importFile(ctx context.Context, fsys disk.FS, file int) error
 type taking struct {
 	*fileImport
 	fsys    disk.FS
-	staged  disk.Info // how the adopted file stands on the stage, if it shares its bytes with the original
+	staged  disk.Info // how the adopted file stands on the stage
 	patched bool      // some of the file's bytes have come from another candidate; under mu
 	recut   int64     // the bytes that have a root that no fact had; under mu
 }
@@ -105,10 +105,8 @@ func (t *taking) adopt(c *candidate) error {
 	t.mu.Lock()
 	link := t.taken.add(c.info.ID) && c.linkable && c.Published() && !c.otherMode.Has(t.file) // two names of one file have one mode
 	t.mu.Unlock()
-	staged, shared, err := t.store.AdoptIn(t.fsys, t.file, c.path(), c.info, link)
-	if t.adopted = c; shared {
-		t.staged = staged
-	}
+	staged, _, err := t.store.AdoptIn(t.fsys, t.file, c.path(), c.info, link)
+	t.adopted, t.staged = c, staged
 	return err
 }
 
@@ -125,7 +123,7 @@ func (t *taking) keepIntact() {
 	}
 	checked, untouched := t.untouched(c)
 	original := t.staged
-	if original.ID != c.info.ID { // a clone has a stamp of its own, which is good if the original's still is
+	if original.ID != c.info.ID { // a clone or a copy has a stamp of its own, which is good if the original's still is
 		original, _ = t.fsys.Stat(c.path())
 	}
 	if checked, still := checked.Relinked(tripwire.StampFrom(original)); untouched && still {

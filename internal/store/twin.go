@@ -20,21 +20,15 @@ import (
 	"mete/internal/state"
 )
 
-// A twin is built in steps of about so many bytes or files, each of which ends with a sync.
-const twinStepBytes, twinStepFiles = 8 << 20, 1024
+// A twin is synced after about so many bytes or files, and its builder may rest after a sixteenth of those files.
+const twinSyncBytes, twinSyncFiles = 8 << 20, 512
 
 // A TwinPlan says how to build a twin.
 type TwinPlan struct {
 	// Copy reports whether a file that cannot be cloned is to be copied. The twin lacks any other.
-	Copy func(name string, info disk.Info) bool
-	// Step is called before the first write and after each step. An error ends the building.
+	Copy func(name string, size int64) bool
+	// Step is called before the first write, and after each small amount of work. An error ends the building.
 	Step func() error
-}
-
-// HasTwin reports whether an output, as Locate names it, has a twin.
-func HasTwin(out string) bool {
-	_, exists, _ := disk.Stat(disk.OS, state.Twin.In(state.Dir(out)))
-	return exists
 }
 
 // DropTwin removes an output's twin, or what a kill has left of one, and reports whether there was any. None may be being built.
@@ -53,8 +47,8 @@ func DropTwin(out string) (dropped bool) {
 	return disk.RemoveAll(h.fs, h.path(state.PartialTwin)) == nil
 }
 
-// BuildTwin gives a published output a twin of the files that are as mete left them. It builds none on a disk
-// that several machines share. If it fails, it leaves nothing behind. A nil fsys means OS.
+// BuildTwin gives a published output a twin of the files that are as mete left them, or completes the one that it has. It builds none
+// on a disk that several machines share. If Step ends the work, the twin has the files that were finished. A nil fsys means OS.
 func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (err error) {
 	h, err := newHome(fsys, out)
 	if err != nil || h.claimed {
@@ -69,15 +63,25 @@ func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (err error) {
 	if err := cmp.Or(disk.RemoveAll(h.fs, b.top), plan.Step()); err != nil {
 		return err
 	}
+	if b.resumed = h.fs.Move(h.path(state.Twin), b.top) == nil; b.resumed {
+		err = h.fs.SyncDir(h.dir)
+	}
 	for name, e := range r.entries.All() {
-		if err := b.add(name, e); err != nil {
-			return err
+		if err != nil {
+			break
+		} else if b.entries++; b.entries%(twinSyncFiles/16) == 0 {
+			err = plan.Step()
+		}
+		if err == nil {
+			err = b.add(name, e)
 		}
 	}
-	if err := b.step(); err != nil || !b.begun {
+	if _, begun, _ := disk.Stat(h.fs, b.top); !begun || b.broken {
 		return err
+	} else if unsynced := b.sync(); unsynced != nil {
+		return unsynced
 	}
-	return h.fs.Move(b.top, h.path(state.Twin))
+	return cmp.Or(err, h.fs.Move(b.top, h.path(state.Twin)))
 }
 
 type twinBuilder struct {
@@ -86,33 +90,39 @@ type twinBuilder struct {
 	top       string
 	buf       []byte
 	cloneless bool
-	begun     bool     // top exists
+	resumed   bool     // top may have files already
+	broken    bool     // it may have one that is not as it seems
+	entries   int      // so far
 	unsynced  []string // files. A name that a power cut takes is only a file that the twin lacks
-	bytes     int64    // copied since the last step
+	bytes     int64    // copied since the last sync
 }
 
 func (b *twinBuilder) add(name string, e entry) error {
 	from, to := disk.Join(b.out, name), disk.Join(b.top, name)
 	if e.Type.IsDir() {
-		b.begun = true
 		return disk.MakeFolders(b.fs, b.dir, to)
-	}
-	info, exists, _ := disk.Stat(b.fs, from)
-	if !exists || e.Type != 0 || info.Size == 0 || !e.describes(info) || b.cloneless && !b.plan.Copy(name, info) {
+	} else if e.Type != 0 || e.Size <= 0 || b.cloneless && !b.plan.Copy(name, e.Size) {
 		return nil
 	}
-	made, err := b.duplicate(name, from, to, info)
-	if now, _, _ := disk.Stat(b.fs, from); err != nil || !made || !e.describes(now) {
-		if errors.Is(err, fs.ErrPermission) || disk.Damaged(err) || disk.Missing(err) { // the next job will see to that file
-			err = nil
+	info, _, _ := disk.Stat(b.fs, from)
+	if !e.describes(info) {
+		return nil
+	} else if b.resumed {
+		if have, _, _ := disk.Stat(b.fs, to); mirrors(have, info) {
+			return nil
 		}
-		return cmp.Or(err, disk.RemoveAll(b.fs, to))
 	}
-	b.begun, b.unsynced = true, append(b.unsynced, to)
-	if err := b.fs.SetTime(to, info.Modified); err != nil || len(b.unsynced) < twinStepFiles {
-		return err
+	made, err := b.duplicate(name, from, to, info)
+	if now, _, _ := disk.Stat(b.fs, from); err == nil && made && e.describes(now) {
+		b.unsynced = append(b.unsynced, to)
+		if err := b.fs.SetTime(to, info.Modified); err != nil || len(b.unsynced) < twinSyncFiles {
+			return err
+		}
+		return b.sync()
+	} else if errors.Is(err, fs.ErrPermission) || disk.Damaged(err) || disk.Missing(err) { // the next job will see to that file
+		err = nil
 	}
-	return b.step()
+	return cmp.Or(err, disk.RemoveAll(b.fs, to))
 }
 
 // duplicate clones a file, or copies it if the plan says so. A copy has holes in place of long runs of zeros.
@@ -127,7 +137,7 @@ func (b *twinBuilder) duplicate(name, from, to string, info disk.Info) (made boo
 		return false, err
 	}
 	defer source.Close()
-	if b.cloneless = b.cloneless || f.Clone(source) != nil; !b.cloneless || !b.plan.Copy(name, info) {
+	if b.cloneless = b.cloneless || f.Clone(source) != nil; !b.cloneless || !b.plan.Copy(name, info.Size) {
 		return !b.cloneless, nil
 	}
 	for offset := int64(0); offset < info.Size; offset += copyBytes {
@@ -135,8 +145,8 @@ func (b *twinBuilder) duplicate(name, from, to string, info disk.Info) (made boo
 		if err == nil && (len(data) < copyBytes || slices.ContainsFunc(data, func(c byte) bool { return c != 0 })) {
 			_, err = f.WriteAt(data, offset)
 		}
-		if b.bytes += int64(len(data)); err == nil && b.bytes >= twinStepBytes {
-			err = cmp.Or(f.Sync(), b.step())
+		if b.bytes += int64(len(data)); err == nil && b.bytes >= twinSyncBytes {
+			err = cmp.Or(f.Sync(), b.sync(), b.plan.Step())
 			f.Advise(disk.Evict, 0, 0)
 		}
 		if err != nil {
@@ -146,8 +156,8 @@ func (b *twinBuilder) duplicate(name, from, to string, info disk.Info) (made boo
 	return true, f.Truncate(info.Size)
 }
 
-// step makes what has been built durable, and takes it out of the page cache.
-func (b *twinBuilder) step() error {
+// sync makes what has been built durable, and takes it out of the page cache.
+func (b *twinBuilder) sync() error {
 	names := b.unsynced
 	b.unsynced, b.bytes = nil, 0
 	err := errors.ErrUnsupported
@@ -167,9 +177,10 @@ func (b *twinBuilder) step() error {
 		})
 	}
 	for _, name := range names {
-		disk.EvictFile(b.fs, name, copyBytes+twinStepBytes)
+		disk.EvictFile(b.fs, name, copyBytes+twinSyncBytes)
 	}
-	return cmp.Or(err, b.plan.Step())
+	b.broken = b.broken || err != nil
+	return err
 }
 
 // LastCopy returns the copy that this job's follows, as Locate names it. It may not exist.
@@ -217,15 +228,19 @@ func (s *Store) TakeTwin() error {
 	return disk.Explain(err)
 }
 
-// mirrors reports whether a file from the twin is still a copy of one that has this info. The caller holds opening and moving.
-func (t *files) mirrors(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
+// mirrors reports whether a twin's file is a copy of one that stands so now. A repair makes a new inode, and the twin may have copied the damage.
+func mirrors(twin, original disk.Info) bool {
+	return twin.Type == 0 && original.Type == 0 && twin.Links == 1 && twin.Size == original.Size && twin.Modified == original.Modified &&
+		cmp.Or(original.Born, original.Changed) <= twin.Changed
+}
+
+// twinOf returns how a staged file stands, if it is the twin's copy of another. The caller holds opening and moving.
+func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
 	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), t.layout.Files[file].Name) {
 		return staged, false
 	}
-	staged, err := fsys.Stat(t.stagedName(file))
-	// A repair makes a new inode, and the twin may have copied the damage.
-	return staged, err == nil && original.Type == 0 && staged.Links == 1 && staged.Size == original.Size && staged.Modified == original.Modified &&
-		cmp.Or(original.Born, original.Changed) <= staged.Changed
+	staged, _ = fsys.Stat(t.stagedName(file))
+	return staged, mirrors(staged, original)
 }
 
 // BeginAsLast has a file that the job has not begun start as the last copy's file of its name, which has this size.
@@ -238,7 +253,7 @@ func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err
 		return false, nil
 	}
 	err = t.using(file, func(name string) error {
-		if _, begun = t.mirrors(fsys, file, from, original); !begun && !t.each[file].staged && !t.published {
+		if _, begun = t.twinOf(fsys, file, from, original); !begun && !t.each[file].staged && !t.published {
 			begun = t.makeRoom(file) == nil && t.clone(from, name)
 		}
 		if begun {

@@ -8,11 +8,10 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/disk"
 	"mete/internal/store"
 )
 
-var copyAll = store.TwinPlan{Copy: func(string, disk.Info) bool { return true }, Step: func() error { return nil }}
+var copyAll = store.TwinPlan{Copy: func(string, int64) bool { return true }, Step: func() error { return nil }}
 
 // patchedTrees returns two versions of a tree. The second changes one piece of "big" and cuts it, keeps "a/same", and drops the folder "gone".
 func patchedTrees() (older, newer *job) {
