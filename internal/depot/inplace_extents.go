@@ -45,20 +45,31 @@ func (d *Depot) Stayed(file int) int64 {
 // PutUnread is Put for a piece whose data lacks some extents, because they are in place. unread has the roots of those, and zeros for the others.
 func (d *Depot) PutUnread(e step.Store, unread []dataset.Hash) error {
 	d.dropIfUnchecked(e.Index)
-	d.mu.Lock()
-	d.unchecked[e.Index] = store.Piece{Index: e.Index, Root: e.Root} // the sync that saves it will call it settled
-	d.uncheckedBytes += int64(d.job.Layout.Piece(e.Index).Size)
-	d.assumed[e.Index] = true
-	d.mu.Unlock()
-	roots, stays := d.job.RootsBeside(e.Index, e.Data, unread), make([]bool, len(unread))
-	for nth, root := range unread {
-		stays[nth] = root != dataset.Hash{}
-	}
-	return d.build(e, roots, stays)
+	d.assume(e.Held)
+	return d.build(e, d.job.RootsBeside(e.Index, e.Data, unread), d.rangesBeside(e.Index, func(nth int) bool { return unread[nth] != dataset.Hash{} }))
 }
 
-// build records why a piece is right, and writes each extent that does not stay. Every piece of every job is stored by it.
-func (d *Depot) build(e step.Store, roots []dataset.Hash, stays []bool) error {
+// assume comes before the write of a piece that leaves some bytes as they are, unread.
+func (d *Depot) assume(p step.Held) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unchecked[p.Index], d.assumed[p.Index] = store.Piece{Index: p.Index, Root: p.Root}, true // the sync that saves it will call it settled
+	d.uncheckedBytes += int64(d.job.Layout.Piece(p.Index).Size)
+}
+
+// rangesBeside returns the extents of a piece that do not stay.
+func (d *Depot) rangesBeside(piece int, stays func(nth int) bool) []store.Range {
+	ranges := []store.Range{}
+	for nth, e := range slices.Collect(d.job.Layout.Extents(piece)) {
+		if !stays(nth) {
+			ranges = append(ranges, store.Range{From: e.At, To: e.At + e.Size})
+		}
+	}
+	return ranges
+}
+
+// build records why a piece is right, and writes the ranges that differ, as store.WriteRanges takes them. Every piece of every job is stored by it.
+func (d *Depot) build(e step.Store, roots []dataset.Hash, ranges []store.Range) error {
 	var members MemberRoots
 	if d.job.Layout.Piece(e.Index).Pack {
 		members = EncodeMembers(d.job, roots)
@@ -78,7 +89,7 @@ func (d *Depot) build(e step.Store, roots []dataset.Hash, stays []bool) error {
 	}
 	d.mu.Unlock()
 	d.witnessWrite(store.Piece(e.Held), e.Why, e.Stamp, members)
-	return d.WriteExtents(store.Piece(e.Held), e.Data, stays)
+	return d.WriteRanges(store.Piece(e.Held), e.Data, ranges)
 }
 
 // ReadKept reads together those files of a pack that should be in place. It returns the pack's bytes if each had its root, and otherwise nil.
@@ -102,15 +113,25 @@ func (d *Depot) ReadKept(piece int) []byte {
 	return data
 }
 
-// staying returns which extents of a piece, which have these roots, have been read in their places in this run. It may return nil.
-func (d *Depot) staying(piece int, roots []dataset.Hash) (stays []bool) {
+// differing returns the ranges that Put must write of a piece whose extents have these roots, or nil if the store is to find out.
+// What this peer has just paid for rests on no claim, so that it can be called saved at once.
+func (d *Depot) differing(e step.Store, roots []dataset.Hash) (ranges []store.Range) {
+	claims := d.InPlace(e.Index)
 	d.mu.Lock()
-	confirmed := d.confirmed[piece]
+	confirmed, paid := d.confirmed[e.Index], d.active[e.Index] != nil
 	d.mu.Unlock()
-	for nth, root := range d.InPlace(piece) {
-		stays = append(stays, confirmed && root == roots[nth])
+	switch at := d.job.Layout.Piece(e.Index); {
+	case claims != nil && confirmed:
+		return d.rangesBeside(e.Index, func(nth int) bool { return claims[nth] == roots[nth] })
+	case claims == nil || at.Pack || paid:
+		return nil
+	default:
+		if ranges = d.DifferFromLast(e.Index, e.Data); ranges == nil {
+			return []store.Range{{From: 0, To: at.Size}}
+		}
+		d.assume(e.Held)
+		return ranges
 	}
-	return stays
 }
 
 // PassUnread follows a pass that has found every piece right. It reports whether the next Sync has any more to call saved.

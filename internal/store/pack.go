@@ -23,13 +23,10 @@ func (t *files) brief(at dataset.Piece) bool {
 
 // writePack puts data at an offset in a pack. It leaves alone any file that has its
 // bytes already, since that may be published, or shared with an older copy.
-func (t *files) writePack(piece, offset int, data []byte, stays []bool) error {
-	var extents []dataset.Extent
-	for nth, e := range slices.Collect(t.layout.ExtentsIn(piece, offset, offset+len(data))) {
-		if stays == nil || !stays[nth] {
-			extents = append(extents, e)
-		}
-	}
+func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error {
+	extents := slices.DeleteFunc(slices.Collect(t.layout.ExtentsIn(piece, offset, offset+len(data))), func(e dataset.Extent) bool {
+		return ranges != nil && !slices.ContainsFunc(ranges, func(r Range) bool { return r.From < e.At+e.Size && e.At < r.To })
+	})
 	stored := t.storedExtents(extents)
 	fsys, release := disk.Keeping(t.fs)
 	defer release()

@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -142,7 +141,7 @@ func (b *twinBuilder) duplicate(name, from, to string, info disk.Info) (made boo
 	}
 	for offset := int64(0); offset < info.Size; offset += copyBytes {
 		data, err := disk.ReadStored(b.fs, from, offset, int(min(info.Size-offset, copyBytes)), b.buf)
-		if err == nil && (len(data) < copyBytes || slices.ContainsFunc(data, func(c byte) bool { return c != 0 })) {
+		if err == nil && (len(data) < copyBytes || !disk.AllZeros(data)) {
 			_, err = f.WriteAt(data, offset)
 		}
 		if b.bytes += int64(len(data)); err == nil && b.bytes >= twinSyncBytes {

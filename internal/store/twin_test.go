@@ -43,11 +43,13 @@ func (at site) patchTwin(newer *job) error {
 	}
 	for i := 0; i < newer.layout.Pieces() && err == nil; i++ {
 		data, p := newer.data(i), newer.layout.Piece(i)
-		stays := p.File == 0 && kept || p.File == 1 && begun && p.Offset != 128
-		if stays {
-			data = make([]byte, len(data))
+		var ranges []store.Range
+		if p.File == 0 && kept || p.File == 1 && begun && p.Offset != 128 {
+			data, ranges = make([]byte, len(data)), []store.Range{}
+		} else if p.File == 1 && begun {
+			ranges = s.DifferFromLast(i, data)
 		}
-		err = s.WriteExtents(newer.piece(i), data, []bool{stays})
+		err = s.WriteRanges(newer.piece(i), data, ranges)
 	}
 	if err != nil {
 		return err
