@@ -95,6 +95,10 @@ func (a *agent) rest(ctx context.Context) {
 	if m := a.terms.Manifests; m.HasSeal() && m.Release == nil && m.Local() {
 		localSeal = time.Tick(checkLocalSeal)
 	}
+	var finished <-chan time.Time
+	if a.finishing.holds {
+		finished = time.Tick(checkFinishing)
+	}
 	vouched, stopAsking := a.keepAsking(ctx)
 	defer stopAsking()
 	for load := nextLoad(); ; {
@@ -107,10 +111,6 @@ func (a *agent) rest(ctx context.Context) {
 		}
 		if a.watcher != nil {
 			check = time.After(time.Until(a.watcher.Due()))
-		}
-		var finished <-chan time.Time
-		if a.finishing.holds {
-			finished = time.After(checkFinishing)
 		}
 		seal := cmp.Or(a.sealCheck, new(sealCheck))
 		select {
