@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"mete/internal/dataset"
@@ -51,11 +50,6 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 		return fmt.Errorf("%w; to leave such files out of the seal, add --skip-denied-links", err)
 	}
 	return err
-}
-
-func (s *sealer) lastSeal() (*seal.Last, error) {
-	b, _ := os.ReadFile(cmp.Or(s.reuse, s.out))
-	return seal.ParseLast(b)
 }
 
 // checkMounts notes the tree's mount points in the subject, and refuses it if a disk of the last seal is away.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
@@ -35,10 +37,11 @@ type sealer struct {
 	readTwice              twiceFlag
 	allow                  []string
 
-	source      source.Source // nil with no URL
-	folder      *seal.Folder  // nil with no --from
-	followsSkip bool          // see checkListing
-	doubted     int           // files that --reuse would have spared, with --trust-mtime
+	source      source.Source              // nil with no URL
+	folder      *seal.Folder               // nil with no --from
+	followsSkip bool                       // see checkListing
+	doubted     int                        // files that --reuse would have spared, with --trust-mtime
+	lastSeal    func() (*seal.Last, error) // awaits the seal at --reuse, or else at --out
 	log         *slog.Logger
 	read        atomic.Int64   // bytes
 	reader      *source.Reader // of source
@@ -51,6 +54,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := s.checkOut(); err != nil {
 		return err
 	}
+	s.readLastSeal()
 	ctx = source.WithOnRetry(ctx, s.retrying)
 	listing, err := s.list(ctx)
 	if err != nil {
@@ -167,24 +171,38 @@ func (s *sealer) checkOut() error {
 	return fmt.Errorf("%s is there already, and is no seal; give --out another name, such as one that ends in %s, or remove that first", s.out, seal.Suffix)
 }
 
+// readLastSeal sets lastSeal. That of a large tree takes as long to decode as the tree does to list, so the two go side by side.
+func (s *sealer) readLastSeal() {
+	var last *seal.Last
+	var reading errgroup.Group
+	reading.Go(func() error {
+		b, err := os.ReadFile(cmp.Or(s.reuse, s.out))
+		if err == nil {
+			last, err = seal.ParseLast(b)
+		}
+		return err
+	})
+	s.lastSeal = func() (*seal.Last, error) {
+		err := reading.Wait()
+		return last, err
+	}
+}
+
 // reuseLast gives the subject the seal that --reuse names. On the first night there is none.
 func (s *sealer) reuseLast(subject *seal.Subject) error {
 	if s.reuse == "" {
 		return nil
 	}
 	subject.Tracking = &seal.Tracking{Peers: s.cut.peers}
-	b, err := os.ReadFile(s.reuse)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var err error
+	subject.Last, err = s.lastSeal()
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("--reuse: %w", err)
-	}
-	if err == nil {
-		subject.Last, err = seal.ParseLast(b)
-	}
-	if err != nil {
+	} else if err != nil {
 		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
 		return nil
 	}
-	subject.Tracking.Before = subject.Last
+	subject.Tracking.Before = subject.Last.Before
 	ofAnotherCopy := subject.Last.Whole && s.folder == nil // which only the vault's sums have tied to the vault's bytes
 	subject.Last.Unchanged = func(was, is seal.Entry) bool {
 		summed := is.Checksum.Sum() != "" && (!s.skipWeak || is.Checksum.Trusted())

@@ -15,6 +15,7 @@ import (
 	"mete/internal/doubt"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
+	"mete/internal/seal"
 )
 
 // Options say what to publish.
@@ -88,13 +89,14 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 	} else if s.readOnly != nil {
 		return nil, nil, s.readOnly
 	}
-	last := r.lastSeal(ctx, s)
+	before := make(chan *seal.Before)
+	go func() { before <- r.readBefore(ctx, s) }()
 	t, err := r.scan(o)
-	last() // so that no call to the store outlasts the command, or runs beside another
-	if err != nil {
-		return nil, nil, err
-	} else if t.last = last; !o.Allow.Has(doubt.Unmounted) {
-		err = r.checkDisks(t, s)
+	if tracking := (seal.Tracking{Before: <-before}); err == nil {
+		t.subject.Tracking = &tracking
+	}
+	if err == nil && !o.Allow.Has(doubt.Unmounted) {
+		err = r.checkDisks(ctx, t, s)
 	}
 	return t, s, err
 }

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mete/internal/dataset"
 	"mete/internal/digest"
 	"mete/internal/doubt"
@@ -36,7 +34,6 @@ type tree struct {
 	scanned  time.Time // just before the first of them was taken
 	cut      repo.Cut
 	memo     *memo
-	last     func() (*seal.Last, error) // see lastSeal
 	// release lacks its time and its objects.
 	release repo.Release
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
@@ -84,12 +81,12 @@ func (r *Repository) scan(o Options) (*tree, error) {
 }
 
 // checkDisks refuses a tree that lacks files of the last release because their disk is away. Every node would delete them.
-func (r *Repository) checkDisks(t *tree, s *state) error {
+func (r *Repository) checkDisks(ctx context.Context, t *tree, s *state) error {
 	releases := s.list.Releases
 	if len(releases) == 0 || len(t.folder.Dead) == 0 && slices.Equal(s.list.Mounts, t.subject.Mounts) {
 		return nil
 	}
-	last, err := t.last()
+	last, err := r.readSeal(ctx, s, releases[len(releases)-1])
 	if err == errOvertaken || errors.Is(err, repo.ErrDamaged) { // nothing says what that release had
 		return nil
 	} else if err != nil {
@@ -102,20 +99,14 @@ func (r *Repository) checkDisks(t *tree, s *state) error {
 	return nil
 }
 
-// lastSeal begins to read the seal of the last release, and returns a function that awaits it. That gives nil if there is no release.
-func (r *Repository) lastSeal(ctx context.Context, s *state) func() (*seal.Last, error) {
-	var last *seal.Last
-	var reading errgroup.Group
+// readBefore returns the last release's seal. It is nil if there is none or it cannot be read, and the next release then only lacks a history.
+func (r *Repository) readBefore(ctx context.Context, s *state) (before *seal.Before) {
 	if releases := s.list.Releases; len(releases) > 0 {
-		reading.Go(func() (err error) {
-			last, err = r.readSeal(ctx, s, releases[len(releases)-1])
-			return err
-		})
+		if sealed, err := r.readMeta(ctx, s, releases[len(releases)-1].Seal); err == nil {
+			before, _ = seal.ParseBefore(sealed)
+		}
 	}
-	return func() (*seal.Last, error) {
-		err := reading.Wait()
-		return last, err
-	}
+	return before
 }
 
 func (r *Repository) readSeal(ctx context.Context, s *state, release repo.Release) (*seal.Last, error) {
@@ -141,8 +132,7 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 		pieceChunks = max(o.PieceSize/chunk, 1)
 	}
 	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
-	before, _ := t.last() // without it the release only lacks a history
-	t.subject.Tracking = &seal.Tracking{Before: before, Peers: t.cut.Peers}
+	t.subject.Tracking.Peers = t.cut.Peers
 	step := r.Progress.begin("reading", t.release.Bytes)
 	memo := t.memo
 	t.subject.Recall = func(file int, pieces []byte, sum *digest.Sum) bool {

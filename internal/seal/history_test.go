@@ -56,7 +56,10 @@ func sealNight(t testing.TB, files map[string][]byte, last *Last, tracked bool) 
 		s.Listed = append(s.Listed, dataset.File{Name: name, Size: int64(len(files[name])), Version: fmt.Sprint(xxh3.Hash(files[name])), Written: 7})
 	}
 	if tracked {
-		s.Tracking = &Tracking{Before: last, Peers: 1}
+		s.Tracking = &Tracking{Peers: 1}
+	}
+	if last != nil {
+		s.Tracking.Before = last.Before
 	}
 	var b bytes.Buffer
 	err := Write(&b, s, func(f dataset.File) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(files[f.Name])), nil })

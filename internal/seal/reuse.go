@@ -1,17 +1,16 @@
 package seal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
 
 	"mete/internal/dataset"
-	"mete/internal/runs"
 )
 
 // A Last is an earlier seal, from which a new one takes the hashes of unchanged files.
 type Last struct {
+	*Before
 	// Unchanged reports whether a file that has kept its name and size has kept its bytes. ParseLast sets it to go by the vault's word.
 	Unchanged func(was, is Entry) bool
 	// Whole is as in Fit. The hashes are then of the publisher's own files.
@@ -23,62 +22,40 @@ type Last struct {
 	pieceSize int
 	mounts    []string
 	files     []dataset.File // in order of name
-	table     []byte
-	starts    []int32 // of each file's hashes in the table, and then its end
-
-	// These are for Tracking.
-	listing, pages []byte // the former with its times of writing
-	prints         []runs.Prints
-	history        History
-	changes        []byte // of that history
+	starts    []int32        // of each file's hashes in the table, and then its end
 }
 
 // ParseLast checks and decodes the whole of a seal.
 func ParseLast(b []byte) (*Last, error) {
-	tail, _ := ReadTrailer(int64(len(b)), 1, readerOf(b))
-	t, err := Parse(tail)
+	t, before, err := splitSeal(b)
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
-	at, decode, weigh := t.index.Listing, collectListing, listingWeight
-	if at.Size == 0 {
-		at, decode, weigh = t.index.Records, importRecords, jsonWeight
+	l := &Last{Before: before, Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied,
+		format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
+	at, decode, weigh := t.filesSection(), collectListing, listingWeight
+	if !t.HasListing() {
+		decode, weigh = importRecords, jsonWeight
 	}
-	if at.Offset+at.Size > int64(len(b)) {
+	listing, writes := b[at.Offset:][:at.Size], b[at.Offset+at.Size:][:t.index.Writes.Size]
+	if leastSize(weigh(listing)) > int64(len(b)) {
+		return nil, errDamaged
+	} else if l.files, err = decode(listing); err != nil {
 		return nil, errDamaged
 	}
-	table, listing := b[:at.Offset], b[at.Offset:][:at.Size]
-	if !at.holds(listing) || !bytes.Equal(hashPages(table, l.pieceSize), t.index.Pages) || leastSize(weigh(listing)) > int64(len(b)) {
-		return nil, errDamaged
-	}
-	if l.files, err = decode(listing); err != nil {
-		return nil, errDamaged
-	}
-	l.table, l.starts = table, make([]int32, len(l.files)+1)
+	l.starts = make([]int32, len(l.files)+1)
 	for i, f := range l.files {
 		pieces := dataset.CountChunks(l.files[i:i+1], l.pieceSize)
-		if f.Size < 0 || pieces < 0 || pieces > int64(len(table[l.starts[i]:])/hashSize) {
+		if f.Size < 0 || pieces < 0 || pieces > int64(len(l.table[l.starts[i]:])/hashSize) {
 			return nil, errDamaged
 		}
 		l.starts[i+1] = l.starts[i] + int32(pieces*hashSize)
 	}
-	writes := b[at.Offset+at.Size:]
-	if writes = writes[:min(t.index.Writes.Size, int64(len(writes)))]; !t.holdsWrites(writes) {
-		return nil, errDamaged
-	} else if err := decodeWrites(writes, l.files); err != nil {
+	if err := decodeWrites(writes, l.files); err != nil {
 		return nil, err
 	}
-	l.listing, l.pages = b[at.Offset:][:at.Size+int64(len(writes))], t.index.Pages
-	l.takeTracks(t, b)
+	l.takePrints(t, b, slices.Values(l.files))
 	return l, nil
-}
-
-func readerOf(b []byte) func(off int64, buf []byte) error {
-	return func(off int64, buf []byte) error {
-		copy(buf, b[off:])
-		return nil
-	}
 }
 
 // decodeWrites gives each file its time of writing, from what encodeWrites made.
@@ -148,14 +125,6 @@ func (l *Last) Files() []dataset.File { return l.files }
 
 // Pieces returns the table's hashes of one of Files, end to end.
 func (l *Last) Pieces(file int) []byte { return l.table[l.starts[file]:l.starts[file+1]] }
-
-// piecesOf is Pieces by name. It returns nil for a file that the seal lacks.
-func (l *Last) piecesOf(name string) []byte {
-	if i, ok := dataset.Search(l.files, name); ok {
-		return l.Pieces(i)
-	}
-	return nil
-}
 
 // Dropped names the plain files that the last seal has, and that a tree lacks.
 func (l *Last) Dropped(tree []dataset.File) (names []string) {

@@ -22,7 +22,7 @@ import (
 // Tracking asks for a seal that has fingerprints and a history.
 type Tracking struct {
 	// Before is the seal of the last release. It is nil for the first.
-	Before *Last
+	Before *Before
 	// Peers is about how many will read the history.
 	Peers int
 }
@@ -34,38 +34,10 @@ type prints struct {
 	XXH3   uint64 `json:"xxh3,string"`
 }
 
-// splitPrints calls visit with the part of a section of fingerprints that each file has, if any. It returns the section's length, even if b is shorter.
-func splitPrints(files []dataset.File, block int, b []byte, visit func(file int, part []byte)) (length int64) {
-	for i := range files {
-		if size := runs.RecordsSize(files[i].Size, block); size > 0 {
-			if length += 1 + size; length <= int64(len(b)) {
-				visit(i, b[length-1-size:length])
-			}
-		}
-	}
-	return length
-}
-
-// takeTracks keeps the history and the fingerprints of a seal, unless they are absent or damaged.
-func (l *Last) takeTracks(t *Trailer, b []byte) {
-	l.history = t.History()
-	n := len(l.history.Changes)
-	if l.changes, _ = l.history.Read(n, int64(len(b)), readerOf(b)); !l.history.Holds(n, l.changes) {
-		l.history, l.changes = History{}, nil
-	}
-	p := t.index.Prints
-	if p.Block < runs.MinBlock || p.Block > runs.MaxBlock || p.Offset < 0 || p.Offset > int64(len(b)) {
-		return
-	}
-	b = b[p.Offset:]
-	length := splitPrints(l.files, p.Block, b, func(file int, part []byte) {
-		if f := l.files[file]; part[0] == 1 {
-			l.prints = append(l.prints, runs.Prints{File: runs.File{Name: f.Name, Size: f.Size}, Block: p.Block, Records: part[1:]})
-		}
-	})
-	if length > int64(len(b)) || xxh3.Hash(b[:length]) != p.XXH3 {
-		l.prints = nil
-	}
+// printsSize is how much of that section a file has.
+func printsSize(f dataset.File, block int) int64 {
+	size := runs.RecordsSize(f.Size, block)
+	return size + min(size, 1)
 }
 
 // A tracker follows the files of one seal while they are hashed. A nil one does nothing.
@@ -95,8 +67,17 @@ func newTracker(s Subject, layout *dataset.Layout) *tracker {
 		}
 	}
 	t.overlap, t.matcher = max(t.overlap, t.block), runs.NewMatcher(old)
-	t.section = make([]byte, splitPrints(layout.Files, t.block, nil, nil))
-	splitPrints(layout.Files, t.block, t.section, func(file int, part []byte) { t.parts[file] = part })
+	var length int64
+	for _, f := range layout.Files {
+		length += printsSize(f, t.block)
+	}
+	t.section = make([]byte, length)
+	rest := t.section
+	for file, f := range layout.Files {
+		if size := printsSize(f, t.block); size > 0 {
+			t.parts[file], rest = rest[:size], rest[size:]
+		}
+	}
 	return t
 }
 
@@ -107,7 +88,7 @@ func (t *tracker) follows(file int) bool { return t != nil && t.parts[file] != n
 func (t *tracker) carry(file int, f dataset.File, pieces []byte) bool {
 	if !t.follows(file) {
 		return true
-	} else if t.Before == nil || !bytes.Equal(t.Before.piecesOf(f.Name), pieces) {
+	} else if t.Before == nil || !bytes.Equal(t.Before.pieces[f.Name], pieces) {
 		return false
 	}
 	had := t.matcher.Prints(f.Name)
@@ -144,9 +125,9 @@ func (h *Hashed) changedRuns() (m runs.Map, spared int64) {
 	m = runs.Map{}
 	for file := range t.found {
 		f, now, found := h.Files[file], h.Pieces(file), h.Runs(file)
-		was := t.Before.piecesOf(f.Name)
+		was := t.Before.pieces[f.Name]
 		// Peers find a small file that was only renamed by its hash.
-		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(t.Before.piecesOf(found[0].Source.Name), now)
+		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(t.Before.pieces[found[0].Source.Name], now)
 		if bytes.Equal(was, now) || f.Size <= pieceSize && (len(found) == 0 || renamed) {
 			continue
 		}
