@@ -86,7 +86,7 @@ func (r *repositoryFlags) change(cmd *cobra.Command, rawURL string, work func(co
 	return cmp.Or(show(out), out.Flush())
 }
 
-// memoFor returns the file in which this user keeps hashes for the next publish to a URL, or "" if the user has no cache folder.
+// memoFor returns the file in which this user keeps hashes for the next publish to a URL or seal of a folder, or "" if the user has no cache folder.
 func memoFor(rawURL string) string {
 	cache, err := os.UserCacheDir()
 	if err != nil {

@@ -41,7 +41,8 @@ buy only the new bytes of an edited file. Give it from the first night on, when 
 file that it names need not exist. A file whose name, size and version are as in the
 last seal is not read. The seal then misses a change that the vault's ETag misses. So
 a file whose ETag is only its mtime and size, or that comes from --from, is read all
-the same, unless --trust-mtime is given.`,
+the same, unless --trust-mtime is given. But with --from and no URL, a file is spared
+if its change time proves that nobody has written to it, as on ext4 and XFS.`,
 		Example: `  mete seal --from /data/ref --out ref.seal --peers 800
   mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
   mete seal s3://archive/grch38/ --reuse last.seal --out last.seal

@@ -78,7 +78,11 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 		s.reader = &source.Reader{Source: source.WatchDigests(s.source, s.noteDigest), ChunkSize: s.cut.chunkSize, OnRetry: s.retrying, RefusePlaintext: expectsTLS}
 	}
 	open := func(f dataset.File) (io.ReadCloser, error) { return s.openChecked(ctx, f) }
-	if err := seal.Write(&b, subject, open); err != nil {
+	hashed, err := seal.Hash(subject, open)
+	if err == nil {
+		err = hashed.Write(&b)
+	}
+	if err != nil {
 		return err
 	}
 	if s.doubted > 0 {
@@ -89,6 +93,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	} else if changed {
 		return errors.New("the data changed while it was being sealed; seal it once it is complete")
 	}
+	hashed.SaveMemo()
 	// The temporary file lies beside the seal, so that it inherits that folder's group and access list.
 	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(s.out))); err != nil {
 		return err
@@ -194,6 +199,10 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 		return nil
 	}
 	subject.Tracking = &seal.Tracking{Peers: s.cut.peers}
+	if subject.Offline && !s.trustMtime { // with a URL, each file is read so as to compare it with the vault's
+		from, _ := filepath.Abs(s.from) // the name only keeps memos apart
+		subject.Memo = seal.ReadMemo(memoFor(from), false)
+	}
 	var err error
 	subject.Last, err = s.lastSeal()
 	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {

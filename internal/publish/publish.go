@@ -65,12 +65,16 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	}
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	saving.Go(t.memo.save)
+	saving.Go(func() {
+		if t.stoodStill() == nil {
+			t.SaveMemo()
+		}
+	})
 	for {
 		result, err := r.attempt(ctx, t, o)
 		if errors.Is(err, errChangedFile) {
 			saving.Wait()
-			t.memo.discard()
+			t.subject.Memo.Discard()
 		}
 		if err != errOvertaken && err != errNewEpoch {
 			return result, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -17,8 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"mete/internal/digest"
+	"mete/internal/dataset"
 	"mete/internal/repo"
+	"mete/internal/seal"
 	"mete/internal/tripwire"
 )
 
@@ -388,8 +390,8 @@ func TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten(t *testing.T) {
 	mapped, err := unix.Mmap(int(writer.Fd()), 0, len("before"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	must(t, errors.Join(err, writer.Close()))
 	defer unix.Munmap(mapped)
-	copy(mapped, "before") // so that the next write moves no time
-	time.Sleep(2 * tick)
+	copy(mapped, "before")             // so that the next write moves no time
+	time.Sleep(200 * time.Millisecond) // a file that has only just changed does not go in the memo
 	r := at(h.store)
 	r.Memo = filepath.Join(t.TempDir(), "cache", "memo")
 	_, err = r.Publish(t.Context(), o)
@@ -400,15 +402,13 @@ func TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten(t *testing.T) {
 	must(t, os.Chtimes(o.Dir+"/edited", time.Time{}, info.ModTime()))
 	copy(mapped, "after!")
 	o.Name, h.known["b"] = "b", f.with(files{"edited": "after!", "mapped": "after!"})
-	tree, err := r.scan(o)
+	tree, s, err := r.survey(t.Context(), o)
 	must(t, err)
-	tree.cut = h.state().list.Cut
-	m, spared := tree.memo, ""
-	for i, entry := range tree.subject.Listed {
-		if m.recall(i, make([]byte, memoSum), new(digest.Sum)) {
-			spared += entry.Name + " "
-		}
-	}
+	subject, spared := tree.subject, ""
+	subject.ChunkSize, subject.PieceChunks = s.list.Cut.ChunkSize, s.list.Cut.PieceSize/s.list.Cut.ChunkSize
+	subject.Spared = func(f dataset.File) { spared += f.Name + " " }
+	_, err = seal.Hash(subject, func(f dataset.File) (io.ReadCloser, error) { return tree.folder.Open(f.Name) })
+	must(t, err)
 	second, err := r.Publish(t.Context(), o)
 	if h.checkWhole(); err != nil || spared != "kept small " {
 		t.Fatalf("the memo spares %q, and the error is %v", spared, err)

@@ -12,7 +12,6 @@
 //
 //	repository.go  reads the state, and changes it
 //	publish.go     the steps of a publish; survey.go reads the folder, layout.go places its files, and upload.go writes them
-//	memo.go        spares reading the files that nobody has written to
 //	damage.go      reads objects back, for --rehash
 //	changes.go     what a publish would change, for --dry-run
 //	point.go       moves the pointer

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
@@ -29,11 +28,7 @@ const defaultPeers = 1000
 type tree struct {
 	folder  *seal.Folder
 	subject seal.Subject
-	// statuses has that of each of the subject's entries.
-	statuses []seal.Status
-	scanned  time.Time // just before the first of them was taken
-	cut      repo.Cut
-	memo     *memo
+	cut     repo.Cut
 	// release lacks its time and its objects.
 	release repo.Release
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
@@ -44,16 +39,16 @@ type tree struct {
 // scan walks the folder, and reads no file.
 func (r *Repository) scan(o Options) (*tree, error) {
 	r.Progress.begin("scanning", 0)
-	began, remembered := time.Now(), make(chan *memo, 1)
-	go func() { remembered <- readMemo(r.Memo, o.Rehash) }()
+	remembered := make(chan *seal.Memo, 1)
+	go func() { remembered <- seal.ReadMemo(r.Memo, o.Rehash) }()
 	folder, err := seal.Scan(o.Dir, seal.ScanOptions{CopyUnsafeLinks: o.CopyUnsafeLinks})
 	if err != nil {
 		return nil, err
 	} else if folder.TopMode() == 0 {
 		return nil, fmt.Errorf("%s is a file, and a release is a folder; put it in one, and publish that", o.Dir)
 	}
-	t := &tree{folder: folder, scanned: began, subject: seal.Subject{Folder: folder, TopMode: folder.TopMode(), Offline: true, Whole: true}, release: repo.Release{Name: o.Name}}
-	if t.subject.Listed, t.statuses, err = folder.Entries(); err != nil {
+	t := &tree{folder: folder, subject: seal.Subject{Folder: folder, TopMode: folder.TopMode(), Offline: true, Whole: true}, release: repo.Release{Name: o.Name}}
+	if t.subject.Listed, err = folder.Entries(); err != nil {
 		return nil, err
 	}
 	if unread := slices.Sorted(maps.Keys(folder.Unread)); len(unread) > 0 {
@@ -67,8 +62,7 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	if t.release.Files == 0 {
 		return nil, fmt.Errorf("%s has no files; check that its file system is mounted", o.Dir)
 	}
-	t.memo = <-remembered
-	t.memo.tree, t.memo.proven = t, make([]bool, len(t.statuses))
+	t.subject.Memo = <-remembered
 	t.subject.Mounts = sourcefolder.MountsAbove(o.Dir, t.subject.Listed)
 	r.warnOf(slices.DeleteFunc(slices.Clone(folder.Skipped), func(name string) bool { return dataset.HasName(t.subject.Listed, name) }),
 		"some entries are left out, since they are not files, folders or links that lead to any")
@@ -134,23 +128,14 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
 	t.subject.Tracking.Peers = t.cut.Peers
 	step := r.Progress.begin("reading", t.release.Bytes)
-	memo := t.memo
-	t.subject.Recall = func(file int, pieces []byte, sum *digest.Sum) bool {
-		known := memo.recall(file, pieces, sum)
-		if known {
-			step.Done.Add(t.statuses[file].Size)
-		}
-		return known
-	}
+	t.subject.Spared = func(f dataset.File) { step.Done.Add(f.Size) }
 	t.Hashed, err = seal.Hash(t.subject, func(f dataset.File) (io.ReadCloser, error) {
 		file, err := t.folder.Open(f.Name)
 		if err != nil {
 			return nil, err
 		}
-		memo.opened(f.Name, file)
 		return &watched{file, ctx, step}, nil
 	})
-	memo.records, memo.offsets = nil, nil
 	if err != nil {
 		return err
 	}
@@ -197,7 +182,7 @@ func (t *tree) private() string {
 
 // A watched file counts what is read of it, and fails once its context has ended.
 type watched struct {
-	io.ReadCloser
+	*seal.OpenFile
 	ctx  context.Context
 	step *Step
 }
@@ -206,7 +191,7 @@ func (w *watched) Read(buf []byte) (int, error) {
 	if err := w.ctx.Err(); err != nil {
 		return 0, err
 	}
-	n, err := w.ReadCloser.Read(buf)
+	n, err := w.OpenFile.Read(buf)
 	w.step.Done.Add(int64(n))
 	return n, err
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,7 @@ type Folder struct {
 	root    string
 	options ScanOptions
 	seen    []observation // in order of name
+	scanned time.Time     // just before the first of them was seen
 	state   xxh3.Uint128  // of all that Changed heeds
 	// Files names the plain files of a tree, which the vault must have.
 	Files []string
@@ -58,7 +60,7 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, options: o, links: map[string]string{}, Unread: map[string]error{}}
+	f := &Folder{root: root, options: o, scanned: time.Now(), links: map[string]string{}, Unread: map[string]error{}}
 	expect := func(n int) { f.seen, f.Files = make([]observation, 0, n), make([]string, 0, n) }
 	f.state, err = f.walk(expect, func(e observation) error {
 		name := e.name
@@ -345,12 +347,12 @@ func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
 	}, files, add)
 }
 
-// Entries returns the listing of an offline seal of a tree, for Subject.Whole, and the status of each entry.
-func (f *Folder) Entries() (entries []dataset.File, statuses []Status, err error) {
+// Entries returns the listing of an offline seal of a tree, for Subject.Whole.
+func (f *Folder) Entries() (entries []dataset.File, err error) {
 	if len(f.Skipped) > 0 {
 		return f.entriesByNotes()
 	}
-	entries, statuses = make([]dataset.File, 0, len(f.seen)), make([]Status, 0, len(f.seen))
+	entries = make([]dataset.File, 0, len(f.seen))
 	for _, e := range f.seen {
 		entry := dataset.File{Name: e.name, Mode: e.mode.Type() | dataset.KnownPerm(e.mode), ModTime: e.Modified}
 		switch {
@@ -361,25 +363,21 @@ func (f *Folder) Entries() (entries []dataset.File, statuses []Status, err error
 		case !e.mode.IsDir():
 			entry.Mode, entry.Link = fs.ModeSymlink, dataset.LinkTo(f.links[e.name])
 		}
-		entries, statuses = append(entries, entry), append(statuses, e.Status)
+		entries = append(entries, entry)
 	}
-	return entries, statuses, nil
+	return entries, nil
 }
 
 // entriesByNotes is Entries for a tree that may have links to follow. It takes several passes.
-func (f *Folder) entriesByNotes() (entries []dataset.File, statuses []Status, err error) {
+func (f *Folder) entriesByNotes() (entries []dataset.File, err error) {
 	notes, listed, err := f.OfflineNotes()
 	if err == nil {
 		entries, err = notes.Apply(listed)
 	}
-	statuses = make([]Status, len(entries))
 	for i, entry := range entries {
-		if entries[i].ModTime = f.modified(entry); entry.Mode.IsRegular() {
-			e, _ := f.follow(entry.Name) // which OfflineNotes has done before
-			statuses[i] = e.Status
-		}
+		entries[i].ModTime = f.modified(entry)
 	}
-	return entries, statuses, err
+	return entries, err
 }
 
 // modified returns the mtime of an entry. It is the vault's for a nil Folder, or one that lacks the entry.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -33,23 +34,37 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 	if s.Folder != nil {
 		atOnce = max(localFiles, runtime.GOMAXPROCS(0))
 	}
-	if h.table = make([]byte, h.layout.Pieces()*hashSize); s.Last == nil {
+	if h.table = make([]byte, h.layout.Pieces()*hashSize); s.Last == nil || s.Memo != nil {
 		h.Sums = make([]digest.Sum, len(h.Files))
 	}
-	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, h.tracker, open), digest.SumOf(nil)
+	if s.Memo != nil {
+		h.proven = make([]xxh3.Uint128, len(h.Files))
+		defer func() { s.Memo.records, s.Memo.offsets = nil, nil }()
+	}
+	hasher, empty := newTableHasher(h.format, h.layout.PieceSize(), atOnce, h.tracker, func(t task) (io.ReadCloser, error) {
+		file, err := open(*t.file)
+		if err == nil {
+			h.opened(t.index, file)
+		}
+		return file, err
+	}), digest.SumOf(nil)
 	var run []task // small files of this machine's, which are not worth a goroutine each
 	for i, f := range h.Files {
 		t := task{index: i, file: &h.Files[i], entries: h.Pieces(i)}
 		var known []byte
 		if s.Last != nil {
 			known = s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, h.layout.PieceSize())
-		} else if f.Mode.IsRegular() {
+		}
+		if h.Sums != nil && f.Mode.IsRegular() {
 			h.Sums[i], t.sum = empty, &h.Sums[i]
 		}
 		if copy(t.entries, known); known != nil || f.Size == 0 {
 			h.tracker.carry(i, f, t.entries) // fingerprints are not worth a read of the vault
 			continue
-		} else if s.Recall != nil && s.Recall(i, t.entries, t.sum) && h.tracker.carry(i, f, t.entries) {
+		} else if h.recall(i) && h.tracker.carry(i, f, t.entries) {
+			if s.Spared != nil {
+				s.Spared(f)
+			}
 			continue
 		} else if run = append(run, t); s.Offline && f.Size < smallBytes && len(run) < runFiles {
 			continue
@@ -75,7 +90,7 @@ type tableHasher struct {
 	format    uint32
 	pieceSize int
 	batchSize int64
-	open      func(dataset.File) (io.ReadCloser, error)
+	open      func(task) (io.ReadCloser, error)
 	tracker   *tracker
 	overlap   int // each batch has room before it for so much of the one before
 
@@ -86,7 +101,7 @@ type tableHasher struct {
 	batches sync.Pool
 }
 
-func newTableHasher(format uint32, pieceSize, files int, tracker *tracker, open func(dataset.File) (io.ReadCloser, error)) *tableHasher {
+func newTableHasher(format uint32, pieceSize, files int, tracker *tracker, open func(task) (io.ReadCloser, error)) *tableHasher {
 	h := &tableHasher{format: format, pieceSize: pieceSize, batchSize: int64(max(batchBytes/pieceSize, 1) * pieceSize), open: open, tracker: tracker, memory: semaphore.NewWeighted(batchMemory)}
 	if tracker != nil {
 		h.overlap = tracker.overlap
@@ -125,7 +140,7 @@ func (h *tableHasher) add(run ...task) bool {
 // hashFile yields the parts of the file's digest in order. It reads a last batch that is short into spare, which it may grow.
 func (h *tableHasher) hashFile(t task, spare *[]byte, yield func(digest.Part) bool) error {
 	f := *t.file
-	file, err := h.open(f)
+	file, err := h.open(t)
 	if err != nil {
 		return err
 	}

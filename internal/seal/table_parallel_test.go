@@ -16,7 +16,7 @@ func TestFilesThatAreHashedInParallelGetTheHashesOfOnePass(t *testing.T) {
 	const pieceSize = batchBytes / 4
 	data := make([]byte, 3*batchBytes+7)
 	rand.NewChaCha8([32]byte{}).Read(data)
-	h := newTableHasher(Format, pieceSize, 3, nil, func(f dataset.File) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data[:f.Size])), nil })
+	h := newTableHasher(Format, pieceSize, 3, nil, func(t task) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data[:t.file.Size])), nil })
 	var got, want [][]byte
 	sums := map[int64]*digest.Sum{}
 	for _, size := range []int64{3*batchBytes + 7, 1, 2 * batchBytes, batchBytes + 1, pieceSize} {

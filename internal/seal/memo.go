@@ -1,7 +1,8 @@
-package publish
+package seal
 
 import (
 	"encoding/binary"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -9,13 +10,11 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 
-	"mete/internal/dataset"
 	"mete/internal/digest"
-	"mete/internal/seal"
 	"mete/internal/tripwire"
 )
 
-// A memo has the hashes of the files of the last publish from this machine, so that the next need not read those that nobody has written to.
+// A Memo has the hashes of the files of the last seal of a folder on this machine, so that the next need not read those that nobody has written to.
 // It holds a file only if the kernel is sure to move its change time at any later write, which no program can set back.
 // It is a cache: one that is absent, damaged or of another version only costs reads.
 //
@@ -25,12 +24,8 @@ import (
 //	32  its digest
 //	 4  the length of what follows
 //	    its entries of the seal's table, unless it is a single piece
-type memo struct {
-	path string
-	tree *tree
-	// proven says of each of the tree's entries whether it may go in the next memo.
-	proven []bool
-
+type Memo struct {
+	path      string
 	records   []byte
 	offsets   map[xxh3.Uint128]int // of each record's digest
 	pieceSize int
@@ -44,10 +39,12 @@ const (
 	tick = 100 * time.Millisecond
 )
 
-// readMemo leaves tree and proven to its caller.
-func readMemo(path string, ignore bool) *memo {
-	m := &memo{path: path}
-	if m.path == "" || ignore {
+// ReadMemo returns nil if there is no path. With ignore, the memo is empty, and will replace the one at that path.
+func ReadMemo(path string, ignore bool) *Memo {
+	m := &Memo{path: path}
+	if path == "" {
+		return nil
+	} else if ignore {
 		return m
 	}
 	b, _ := os.ReadFile(m.path)
@@ -65,75 +62,85 @@ func readMemo(path string, ignore bool) *memo {
 	return m
 }
 
-func (m *memo) piecesAt(at int) []byte {
+func (m *Memo) piecesAt(at int) []byte {
 	return m.records[at+memoSum+memoLength:][:binary.BigEndian.Uint32(m.records[at+memoSum:])]
 }
 
-func (m *memo) key(file int) xxh3.Uint128 {
+// status returns how one of Files stood when it was scanned, and the memo's key for that.
+func (h *Hashed) status(file int) (Status, xxh3.Uint128) {
 	var room [256]byte
-	s, b := m.tree.statuses[file], room[:0]
-	for _, n := range []uint64{s.Inode, uint64(s.Size), uint64(s.Modified), uint64(s.Changed)} {
+	name, b := h.Files[file].Name, room[:0]
+	seen, _ := h.subject.Folder.follow(name) // which has been done before
+	for _, n := range []uint64{seen.Inode, uint64(seen.Size), uint64(seen.Modified), uint64(seen.Changed)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	return xxh3.Hash128(append(b, m.tree.subject.Listed[file].Name...))
+	return seen.Status, xxh3.Hash128(append(b, name...))
 }
 
-// recall is a seal.Subject's Recall.
-func (m *memo) recall(file int, pieces []byte, sum *digest.Sum) bool {
-	at, known := m.offsets[m.key(file)]
+// recall fills in a file's hashes for the table and its digest, and reports whether the memo had them.
+func (h *Hashed) recall(file int) bool {
+	m, pieces := h.subject.Memo, h.Pieces(file)
+	if m == nil || len(m.offsets) == 0 {
+		return false
+	}
+	_, key := h.status(file)
+	at, known := m.offsets[key]
 	switch {
 	case !known:
 		return false
 	case len(pieces) == memoSum: // the entry of a whole file is its digest
 		copy(pieces, m.records[at:])
-	case m.pieceSize == m.tree.cut.PieceSize:
+	case m.pieceSize == h.layout.PieceSize():
 		copy(pieces, m.piecesAt(at))
 	default:
 		return false
 	}
-	*sum, m.proven[file] = digest.Sum(m.records[at:]), true
+	h.Sums[file], h.proven[file] = digest.Sum(m.records[at:]), key
 	return true
 }
 
 // opened is told of each file before it is read. A time of whole seconds is from a coarse clock, or was made up for an image.
-func (m *memo) opened(name string, open *seal.OpenFile) {
-	if m.path == "" {
+func (h *Hashed) opened(file int, open io.Reader) {
+	own, ok := open.(interface{ Fd() int })
+	if !ok || h.subject.Memo == nil {
 		return
 	}
-	file, _ := dataset.Search(m.tree.subject.Listed, name)
-	changed := time.Unix(0, m.tree.statuses[file].Changed)
-	m.proven[file] = changed.Nanosecond() != 0 && changed.Add(tick).Before(m.tree.scanned) && tripwire.TimesWillShow(open.Fd())
+	seen, key := h.status(file)
+	if changed := time.Unix(0, seen.Changed); changed.Nanosecond() == 0 || !changed.Add(tick).Before(h.subject.Folder.scanned) || !tripwire.TimesWillShow(own.Fd()) {
+		key = xxh3.Uint128{}
+	}
+	h.proven[file] = key
 }
 
-// save replaces the memo, if it can, and if the tree stood still while it was read.
-func (m *memo) save() {
-	t := m.tree
-	if t.stoodStill() != nil {
+// SaveMemo replaces the subject's memo, if it has one and can. Call it only if the folder stood still while it was read.
+func (h *Hashed) SaveMemo() {
+	m := h.subject.Memo
+	if m == nil {
 		return
 	}
-	b := append(make([]byte, 0, (len(m.proven)+1)*(memoKey+memoSum+memoLength)), memoMagic...)
-	b = binary.BigEndian.AppendUint64(b, uint64(t.cut.PieceSize))
+	b := append(make([]byte, 0, (len(h.proven)+1)*(memoKey+memoSum+memoLength)), memoMagic...)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.layout.PieceSize()))
 	head := len(b)
-	for file, proven := range m.proven {
-		if !proven {
+	for file, proven := range h.proven {
+		if proven == (xxh3.Uint128{}) {
 			continue
 		}
-		key, pieces := m.key(file).Bytes(), t.Pieces(file)
+		key, pieces := proven.Bytes(), h.Pieces(file)
 		if len(pieces) == memoSum {
 			pieces = nil
 		}
-		b = append(binary.BigEndian.AppendUint32(append(append(b, key[:]...), t.Sums[file][:]...), uint32(len(pieces))), pieces...)
+		b = append(binary.BigEndian.AppendUint32(append(append(b, key[:]...), h.Sums[file][:]...), uint32(len(pieces))), pieces...)
 	}
 	if len(b) == head {
-		m.discard()
+		m.Discard()
 	} else if os.MkdirAll(filepath.Dir(m.path), 0o700) == nil {
 		_ = renameio.WriteFile(m.path, binary.BigEndian.AppendUint64(b, xxh3.Hash(b)), 0o600, renameio.WithTempDir(filepath.Dir(m.path)))
 	}
 }
 
-// discard follows a file that did not have the bytes that were expected, in case it was the memo that was wrong.
-func (m *memo) discard() {
-	if m.path != "" {
+// Discard follows a file that did not have the bytes that were expected, in case it was the memo that was wrong. m may be nil.
+func (m *Memo) Discard() {
+	if m != nil {
 		_ = os.Remove(m.path)
 	}
 }
