@@ -47,6 +47,7 @@ version that the seal names. That is wrong only if the vault served another vers
 
 **Of 2,000 more seeds, 1,999 passed.** In 10660 a peer reads under a seal that was made without the vault, finishes a job with no seal, runs that again, and then moves to the direct rule under such a seal.
 It buys the first run's reads again, since the second job's publish dropped the facts about other versions. The test's model forgets those reads too, but takes them up again in the rerun.
+A publish now keeps the own reads that a seal's versions name, for a file of the same name and size, and the seed passes.
 
 **Seed 2331 failed in about one run of three.** A spot check was called off while its request was out, and its answer was thrown away, though the vault had billed it. Such an answer is now kept.
 
@@ -68,6 +69,8 @@ Doing that before the publish would only move the gap, since a job that is stopp
 or to have an import prefer the bytes that a seal or a hash has proved.
 
 ## What is left: one staging folder
+
+[The twin](twin.md) has since been built without these steps, and says what they would gain.
 
 The trust rules have gone, but the archive has not. A job that gives way is still moved to `earlier/`, where it is only a place that may have bytes, and a finished `get` still serves a later job from a second copy.
 So `replica`, `depot`, `store` and `facts` have about 17,000 lines, where the first three had 14,970. In this order:

@@ -193,13 +193,15 @@ func (t *target) awaitRoom(ctx context.Context, model version) error {
 	}
 	t.Room.update(t.agent, func(self *tenant) { self.claim = c })
 	t.gatherClaims(ctx, c)
-	if free, _ := t.versions.space(); c.need > free || t.Room.anyClaim(t.agent) && 2*c.need > free {
-		t.dropAllTwins()
+	if free, _ := t.versions.space(); c.need > free {
+		t.dropNeighboursTwins()
 	}
 	for said := false; ; said = true {
 		began := time.Now()
 		ahead := t.Room.grant(t.agent)
 		if ahead == nil {
+			return nil
+		} else if !said && t.dropNeighboursTwins() && t.Room.grant(t.agent) == nil {
 			return nil
 		} else if !said {
 			why := fmt.Sprintf("this sync needs up to %s, and the disk has no room for that until these datasets are done: %s", humanize.Bytes(uint64(c.need)), strings.Join(ahead, ", "))

@@ -66,6 +66,10 @@ func (a *agent) dropTwins(but version) (dropped bool) {
 // dropAllTwins is dropTwins for every dataset of this process that is on the same disk.
 func (a *agent) dropAllTwins() bool {
 	dropped := a.dropTwins(version{})
+	return a.dropNeighboursTwins() || dropped
+}
+
+func (a *agent) dropNeighboursTwins() (dropped bool) {
 	for other := range a.Room.neighbours(a) {
 		dropped = other.dropTwins(version{}) || dropped
 	}

@@ -54,7 +54,6 @@ func (d *Depot) assume(p step.Held) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unchecked[p.Index], d.assumed[p.Index] = store.Piece{Index: p.Index, Root: p.Root}, true // the sync that saves it will call it settled
-	d.uncheckedBytes += int64(d.job.Layout.Piece(p.Index).Size)
 }
 
 // rangesBeside returns the extents of a piece that do not stay.

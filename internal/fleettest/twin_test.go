@@ -114,10 +114,7 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 			Run(t, 3, func(f *Fleet) {
 				n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 0)), sealed: seed%2 == 0, sums: map[string]string{},
 					flags: []string{"--every", "1h", "--settle", "0s", "--keep", "3", fmt.Sprint("--hard-links=", seed%4 >= 2)}}
-				var disk syscall.Statfs_t
-				if f.Must(syscall.Statfs(f.Dir, &disk)); disk.Bavail < disk.Blocks/7 {
-					f.Skip("no twin is built on a disk this full")
-				}
+				skipIfFull(f)
 				n.large = n.random(4<<20 + 100_000)
 				for i := range 120 {
 					f.Vault.Put(fmt.Sprintf("small/%d/%d", i%4, i/4), n.random(100))
@@ -140,5 +137,44 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAnAgentKeepsOneTwinAndThatOfTheVersionInUse(t *testing.T) {
+	runKeeper(t, []string{"--keep", "3", "--hard-links=false"}, func(k keeper) {
+		skipIfFull(k.Fleet)
+		awaitTwin := func(want string) {
+			k.Helper()
+			var have []string
+			if !Until(func() bool {
+				names, _ := filepath.Glob(filepath.Join(k.Out, "versions", ".*", string(state.Twin)+"*", "db"))
+				have = nil
+				for _, name := range names {
+					text, _ := os.ReadFile(name)
+					have = append(have, string(text))
+				}
+				return slices.Equal(have, []string{want})
+			}) {
+				k.Fatalf("the twins hold %q, and there should be one of %s", have, want)
+			}
+		}
+		awaitTwin("A")
+		k.release("BC")
+		awaitTwin("C")
+		k.turnTo("A")
+		awaitTwin("A")
+		k.release("D")
+		if awaitTwin("D"); k.shown() != "D" {
+			k.Fatalf("it shows %s", k.shown())
+		} else if _, releases := k.kept(); releases != "ACD" {
+			k.Fatalf("it keeps %s", releases)
+		}
+	})
+}
+
+func skipIfFull(f *Fleet) {
+	var disk syscall.Statfs_t
+	if f.Must(syscall.Statfs(f.Dir, &disk)); disk.Bavail < disk.Blocks/7 {
+		f.Skip("no twin is built on a disk this full")
 	}
 }
