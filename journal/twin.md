@@ -1,0 +1,52 @@
+# A night patches a twin
+
+**The problem.** A night that changed 1% of a large file cost more than the first copy. Each job began with an empty stage and built every piece of a
+changed file again, and one changed small file cost its whole pack three or four times. On a disk of 125 MB/s and 3,000 operations a second, 500 MB
+took 14 s where reading it once takes 4, and 100,000 small files took 50 s.
+
+**The design.**
+
+- **An idle agent builds a twin of the version in use,** and the next job renames that to its stage. It lies in the version's own state folder, so it is on
+  the right disk, no reader can reach it, and it goes with its version.
+- **The twin has no record.** A file of it counts if it has the size and time of its original, and is younger than that inode. Anything else that is
+  wrong with it is found by the read-back. So a kill, a power cut or a restored backup needs no rule of its own.
+- **The facts give claims, and not trust.** The last copy's log says which root each piece had. If the true root turns out to be the same, the piece is recorded
+  with no read and no write. It is called saved only when the last pass has read it, so a wrong claim costs a repair and never a false report.
+- **A pack travels without its unchanged files.** Its root is joined from the claimed roots and the hashes of the files that came, and the core judges that root as always.
+  The signed rules hold each piece to spot checks, which need its bytes, so under those the unchanged files are still read.
+- **`depot.build` stores every piece,** given the ranges that differ.
+
+## Figures
+
+Three agents, each on a throttled disk of its own, with 300 MB and a seal: 1% overwritten took 3.2 s on ext4 and 3.1 on XFS, where one reading takes 2.4.
+
+## Wrong guesses, and what failed
+
+- **The first build gained nothing on the large file.** Under a seal, a changed file of the same size was read whole as a guess, which the judge then refused. That also marked
+  the file as begun, so it got no claims. Leaving out the final facts of the old version was not enough, since one partial read that was not final did the same.
+- **It gained nothing on small files either.** Under a new seal an unchanged file is only provisional, and claims had been made only for settled ones. A claim needs no trust, so now all have one.
+- **The first form of a pack's claims shared the record of its kept files, and panicked** when a pack had only a part of a read. Two model testers found that within minutes. Claims now stand alone.
+- **The index of a base cost more than the change.** It made 4,186 small reads to find that 19 new pieces were nowhere in the old file. It is now skipped where a later piece has stayed.
+- **A twin that was dropped when a release interrupted it** made that night as slow as before. It now keeps its finished files, and is completed later.
+- **A power cut could give a twin its name back** after a job had written to it, since only one side of the rename was synced. The crash test found that. The read-back would have caught the bytes.
+- **Comparing a piece with the stage read it a second time.** A piece from a peer was made from the old file, so it is compared with that, in the page cache.
+
+## Rejected
+
+- *Hard links in the twin.* They would move a fourth of a small-file night's writes into idle time. But a third name changes what every test of a link count means, as when a chmod is
+  followed or an edit is saved from pruning. So the twin has only folders and private files, and a night still makes the links.
+- *Copying every large file where links are allowed.* An unchanged file would then be copied each day only to be dropped for a link.
+- *Leaving the unchanged files unread at the peer that reads a pack from the vault.* Its checks, its facts and its log of parts all need the bytes. It reads them in one batch, which costs a fleet one more copy in all.
+
+## What is left
+
+**Small files still cost about 200 µs of processor time each, however few have changed.** The profile is flat: the facts take about 30% (three scans of each log, a copy into the new log, and the compaction),
+the read-back 18%, the links 6%, and the receipt, the grants and the record of intact files most of the rest. Those records and the links' inodes are also nearly all of the writes.
+To make that follow the change, the twin must carry the records too: a log of facts that is copied while idle and only added to, and tables whose unchanged pages are shared. The links would then be worth moving as well.
+
+**The archive of jobs, second copies and standbys remain,** so `store`, `replica`, `depot` and `facts` have grown to about 18,200 lines, against a goal of 14,970. The twin replaced none of them: it holds a published
+version's bytes, and the archive holds those of unfinished jobs. By reading, [the five steps](facts.md#what-is-left-one-staging-folder) would remove about 900 lines once a side folder and a reader of old archives are paid for.
+
+**A job that is restarted has no claims** for the pieces that it had not recorded. It reads each from the last copy and compares it, but still writes only what differs.
+
+**An agent can remove only its own process's twins.** Another agent on the same disk removes its twin within seconds of finding under a tenth of the disk free, which may be after the first has pruned by age.
