@@ -80,7 +80,23 @@ The machine's load differed from row to row, as the last column shows, and the f
 - **The memo.** rclone reads no file, and a publish must notice a change that keeps size and mtime. A change time does, unless a mapping is open for writing.
   A read lease shows that none is, and costs the first publish 7 s of processor time. Without the memo the last build took 11 s, in one run, so the goal is missed on tmpfs, overlays and NFS.
 - **The heap limit** that keeps a node small had the collector take 28% of a publish, since it follows a growing heap late. Lifting it costs up to 400 MB.
-- **Large files to S3 miss the goal,** by a quarter, in a trial of only 200 MB. The cause was not looked for. All hashing comes before any upload, which may be it.
+- **Large files to S3 miss the goal,** by a quarter, in a trial of only 200 MB. The cause was not looked for then; see below.
+
+### Large files to S3
+
+Three runs each, in turns, from memory to a server on the same three cores. rclone is 1.73 with 16 transfers.
+
+| Files, and server | Before | After | `rclone copy` |
+|---|--:|--:|--:|
+| 20 of 10 MB, versitygw | 0.88–0.98 | 0.64–0.74 | 0.88–0.90 |
+| 20 of 10 MB, MinIO | 0.76–0.83 | 0.63–0.69 | 0.63–0.64 |
+| 6 of 100 MB, versitygw | 1.86–2.11 | 1.78–1.88 | 2.16–2.46 |
+| 6 of 100 MB, MinIO | 1.72–1.76 | 1.59–1.70 | 1.55–1.69 |
+| One of 600 MB, MinIO | 1.72–1.76 | not timed | 2.94–2.99 |
+
+The guess had been that all hashing comes before any upload. It does, but the gap was in middling files, and closed without touching that. Three changes went in together, and were not timed apart:
+an object of up to 16 MiB is one request, part buffers are reused, and over plain HTTP the client no longer adds a SHA-256 to its CRC. The last gains nothing over HTTPS.
+The SDK's transfer manager made its own buffers for each object, so S3 now shares Google's loop over parts. Peak memory fell from 330–350 MB to 215 MB for the first row.
 
 ## What a second tester found
 

@@ -22,8 +22,8 @@ const (
 	firstGap, longestGap = 10 * time.Millisecond, time.Second
 	// firstRound is how long loans are left alone before they are compared. It doubles whenever a round brings no piece, so the slowest link gets one through.
 	firstRound = 5 * time.Second
-	// farEvery is how often a node that has a lender tries one in another region, in case all those near it are slow on purpose.
-	farEvery = time.Minute
+	// A node calls other regions once its loans have brought no piece for dryAfter. It also tries one in each farEvery, in case all those near it are slow on purpose.
+	dryAfter, farEvery = time.Second, 30 * time.Second
 	// rest is how often a node that has nothing to borrow checks again.
 	rest = 100 * time.Millisecond
 )
@@ -51,7 +51,6 @@ type Borrower struct {
 	Address  string // at which others can call this node, as in mesh.StatedAddress; it may be empty
 
 	pieces, bytes atomic.Int64 // that loans have brought
-	refused       atomic.Bool  // some node has said that it lacks the seal's files
 
 	mu       sync.Mutex
 	calls    map[mesh.Target]*loan // nil until the lender has granted it
@@ -71,9 +70,6 @@ func (b *Borrower) Granted() bool {
 	return b.granted
 }
 
-// FoundNobody reports whether the node has no lender now, and some node has said that it has nothing to lend.
-func (b *Borrower) FoundNobody() bool { return b.refused.Load() && len(b.loans()) == 0 }
-
 func (b *Borrower) loans() (loans []*loan) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -89,21 +85,28 @@ func (b *Borrower) loans() (loans []*loan) {
 func (b *Borrower) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	table, turns := TableOf(b.Job), rota{}
+	table, turns := TableOf(b.Job), rota{calledFar: time.Now()}
 	b.mu.Lock()
 	b.calls, b.asked, b.gap = map[mesh.Target]*loan{}, map[int]int{}, firstGap
 	b.mu.Unlock()
 	judged, due := round{length: firstRound}, time.Now()
+	pieces, fed := int64(0), due // when the loans last brought one, or none was needed
 	for backoff.Sleep(ctx, min(max(time.Until(due), firstGap), rest)) == nil {
 		loans := b.loans()
-		if judged.judge(loans, b.pieces.Load()); time.Now().Before(due) {
+		if now := b.pieces.Load(); now != pieces {
+			pieces, fed = now, time.Now()
+		}
+		if judged.judge(loans, pieces); time.Now().Before(due) {
 			continue
 		}
 		due = time.Now().Add(rest)
-		if len(loans) >= mostLoans || !b.Node.NeedsLoan() {
+		if !b.Node.NeedsLoan() {
+			fed, turns.calledFar = time.Now(), time.Now()
+			continue
+		} else if len(loans) >= mostLoans {
 			continue
 		}
-		to, found := b.choose(ctx, &turns, len(loans) > 0)
+		to, found := b.choose(ctx, &turns, time.Since(fed) < dryAfter)
 		b.mu.Lock()
 		if _, calling := b.calls[to]; found && !calling {
 			b.calls[to] = nil
@@ -118,40 +121,33 @@ func (b *Borrower) Run(ctx context.Context) {
 type rota struct {
 	near, far []mesh.Target
 	calledFar time.Time
-	referral  bool // the last call was to a node that a lender had named
+	turn      int
 }
 
-// choose returns whom to call next. Lenders may lie about other borrowers, so at most every other call goes to one of those.
-func (b *Borrower) choose(ctx context.Context, r *rota, hasLender bool) (to mesh.Target, found bool) {
-	pop := func(list *[]mesh.Target) (mesh.Target, bool) {
-		last := len(*list) - 1
-		to := (*list)[last]
-		*list = (*list)[:last]
-		return to, true
-	}
-	b.mu.Lock()
-	if r.referral = !r.referral && len(b.referred) > 0; r.referral {
-		defer b.mu.Unlock()
-		return pop(&b.referred)
-	}
-	b.mu.Unlock()
-	if r.calledFar.IsZero() {
-		r.calledFar = time.Now()
-	}
-	// Bytes from another region cost money, so a node that has a lender seldom calls there.
-	mayGoFar := !hasLender || time.Since(r.calledFar) > farEvery
-	if len(r.near) == 0 && (len(r.far) == 0 || !mayGoFar) {
-		var far []mesh.Target
-		if r.near, far = b.Node.Lenders(ctx); len(r.far) == 0 {
+// choose returns whom to call next. Near nodes, far ones and those that lenders have named take turns, so liars of one kind cannot hide the others.
+// Bytes from another region cost money, so a node that is being fed seldom calls there.
+func (b *Borrower) choose(ctx context.Context, r *rota, isFed bool) (to mesh.Target, found bool) {
+	if len(r.near) == 0 || len(r.far) == 0 && !isFed {
+		near, far := b.Node.Lenders(ctx)
+		if len(r.near) == 0 {
+			r.near = shuffled(near)
+		}
+		if len(r.far) == 0 {
 			r.far = shuffled(far)
 		}
-		r.near = shuffled(r.near)
 	}
-	if len(r.near) > 0 {
-		return pop(&r.near)
-	} else if len(r.far) > 0 && mayGoFar {
-		r.calledFar = time.Now()
-		return pop(&r.far)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for range 3 {
+		r.turn++
+		list := []*[]mesh.Target{&r.far, &r.near, &b.referred}[r.turn%3]
+		if len(*list) == 0 || list == &r.far && isFed && time.Since(r.calledFar) < farEvery {
+			continue
+		} else if list == &r.far {
+			r.calledFar = time.Now()
+		}
+		to, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
+		return to, true
 	}
 	return to, false
 }
@@ -175,12 +171,14 @@ func (b *Borrower) refer(addresses []string) {
 // A round is the time over which loans are compared. A lender can be silent or slow for ever, so no loan keeps its place without earning it.
 type round struct {
 	length time.Duration
+	count  int
 	began  time.Time
 	before map[*loan]int64 // the bytes that each had brought when the round began
 	pieces int64           // and the pieces that all had
 }
 
-// judge ends the round if it is over. It drops each loan that has brought nothing, or else the slowest, if there is no room for another.
+// judge ends the round if it is over. It drops each loan that has brought nothing. If there is no room for another loan, it also
+// drops the slowest, provided that is far behind the best or this is every few rounds. All of them might be slow on purpose.
 func (r *round) judge(loans []*loan, pieces int64) {
 	if len(r.before) > 0 && time.Since(r.began) < r.length {
 		return
@@ -188,8 +186,9 @@ func (r *round) judge(loans []*loan, pieces int64) {
 	gain := func(l *loan) int64 { return l.brought.Load() - r.before[l] }
 	old := slices.DeleteFunc(slices.Clone(loans), func(l *loan) bool { _, known := r.before[l]; return !known })
 	slices.SortFunc(old, func(a, b *loan) int { return int(gain(a) - gain(b)) })
+	r.count++
 	for n, l := range old {
-		if gain(l) == 0 || n == 0 && len(loans) >= mostLoans {
+		if gain(l) == 0 || n == 0 && len(loans) >= mostLoans && (4*gain(l) < gain(old[len(old)-1]) || r.count%4 == 0) {
 			l.end()
 		}
 	}

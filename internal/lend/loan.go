@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mete/internal/backoff"
 	"mete/internal/bitset"
 	"mete/internal/buffers"
 	"mete/internal/dataset"
@@ -128,51 +127,38 @@ func (l *loan) hear(in *bufio.Reader) error {
 	}
 	if l.refer(others); verdict(head[0]) == granted {
 		return nil
-	} else if verdict(head[0]) == lacking {
-		l.refused.Store(true)
 	}
 	return errRefused
 }
 
 // ask sends requests while the window has room. It goes round the pieces in order from a random start, which suits both disks and keeps loans apart.
 func (l *loan) ask(ctx context.Context, conn io.Writer, orders chan<- *order) {
-	var requests []byte
+	requests := bufio.NewWriter(conn) // which keeps its first error
 	next, lastNew, lastAsked := rand.IntN(l.Job.Layout.Pieces()), time.Now(), time.Now()
 	for ctx.Err() == nil {
+		var o *order
 		room, idle, resting := l.state()
-		if room && !resting {
-			again := idle && time.Since(lastNew) > patience
-			if o := l.pick(next, again); o != nil {
-				if next, lastAsked = o.piece+1, time.Now(); !again {
-					lastNew = lastAsked
-				}
-				requests = appendRequests(requests, l.Job, o.piece, o.wants)
-				if len(orders) < cap(orders) && len(requests) < writeSize/16 {
-					orders <- o
-					continue
-				}
-				_, err := conn.Write(requests)
-				if requests = requests[:0]; err != nil {
-					l.end()
-				}
-				orders <- o
-				continue
+		if room && !resting && len(orders) < cap(orders) {
+			if o = l.pick(next, false); o != nil {
+				lastNew = time.Now()
+			} else if idle && time.Since(lastNew) > patience {
+				o = l.pick(next, true)
 			}
 		}
-		if len(requests) > 0 {
-			if _, err := conn.Write(requests); err != nil {
-				return
-			}
-			requests = requests[:0]
-		}
-		if idle && time.Since(lastAsked) > 2*pause {
-			return
-		} else if resting {
-			backoff.Sleep(ctx, rest) // the loop's condition sees its error
+		if o != nil {
+			next, lastAsked = o.piece+1, time.Now()
+			orders <- o
+			requests.Write(appendRequests(requests.AvailableBuffer(), l.Job, o.piece, o.wants))
 			continue
+		} else if requests.Flush() != nil || idle && time.Since(lastAsked) > 2*pause {
+			return
+		}
+		answered := l.answered
+		if resting {
+			answered = nil
 		}
 		select {
-		case <-l.answered:
+		case <-answered:
 		case <-time.After(rest):
 		case <-ctx.Done():
 		}

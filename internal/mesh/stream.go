@@ -23,9 +23,10 @@ type Stream struct {
 }
 
 func (s Stream) Read(b []byte) (int, error) {
-	n, err := s.Conn.Read(b)
-	if err == nil {
-		err = s.limits.network.Download.Wait(s.ctx, n, s.dialed)
+	limit := s.limits.network.Download
+	n, err := s.Conn.Read(b[:min(len(b), limit.Step())])
+	if stopped := limit.Wait(s.ctx, n, s.dialed); stopped != nil {
+		return 0, stopped
 	}
 	return n, err
 }

@@ -16,8 +16,8 @@ func (n *Node) whyWaiting(reason string) string {
 	if reason != "" && n.cfg.Access.Retired(n.cfg.Key) {
 		return "this peer's key is no longer on the roster, so the others refuse it; restart it with the key that the roster has for it"
 	}
-	if reason != "" && n.loans.apart.Load() && n.loans.borrower.FoundNobody() {
-		reason = "no node that it has reached keeps this release, or these files of it; " + reason
+	if reason != "" && n.loans.apart.Load() {
+		reason = "no node that it has reached keeps this release, or the files of it that are missing here; " + reason
 	}
 	if reason != "" && len(n.cfg.Network.Join) > 0 {
 		if port, lacks := n.mesh.Host().LacksPort(); lacks {
