@@ -26,7 +26,7 @@ func beginTheGuide(t *testing.T) guideReader {
 	r.on("alpha", r.step("mete fleet init"), r.step("| ssh"), r.step("mete vault public"), r.step("mete seal --from"))
 	r.sees("alpha", "http://"+vault)
 	r.everywhere(r.step("NAME=alpha"))
-	r.on("alpha", r.step("mete plan http")+" >plan", "grep -e '"+r.step("-> seal")+"' plan", r.step("mete plan --size"))
+	r.on("alpha", r.step("mete plan http")+" >plan", "grep -e '"+r.step("-> seal")+"' plan", r.quote("faults.md", "mete plan --size"))
 	return r
 }
 
