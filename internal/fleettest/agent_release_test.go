@@ -95,9 +95,9 @@ func (r releaser) stayOn(name string, peers ...*Peer) {
 }
 
 // awaitFleet runs 'mete status --wait', which must succeed.
-func (r releaser) awaitFleet() {
+func (r releaser) awaitFleet(flags ...string) {
 	r.Helper()
-	r.Mete("status", "--fleet", fleet.RosterPath(r.Dir), "--key", r.Peers[0].key, "--wait", "2m")
+	r.Mete(append([]string{"status", "--fleet", fleet.RosterPath(r.Dir), "--key", r.Peers[0].key, "--wait", "2m"}, flags...)...)
 }
 
 // expectNoData fails if the vault has served more than seals and pointers since the last bill.

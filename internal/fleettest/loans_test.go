@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/fleet"
 	"mete/internal/status"
 )
 
@@ -153,6 +154,44 @@ func TestWithNoRosterNodesThatKeepAPartReadNothing(t *testing.T) {
 		r.Vault.TakeBill()
 		nodes[3:].Agent("--release", "current", "--members", "3", "--include", "/large", "--download-limit", "20kB")
 		r.reach("A", nodes[3:]...)
+		r.expectNoData()
+	})
+}
+
+func TestUnderAnySealNodesWithOtherTermsTakeTheDataFromTheirPeers(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(200, "a"))
+		f.Vault.Put("b", Chunks(100, "b"))
+		data := filepath.Join(f.Dir, DataName)
+		f.Mete("seal", f.Vault.URL("publisher"), "--out", filepath.Join(data, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "3")
+		part, late := f.Followers(1)[0], f.Peers[2]
+		f.Peers[:2].Agent("--beta", "0.34", "--settle", "1s")
+		part.Agent("--beta", "0.34", "--settle", "1s", "--include", "/b")
+		f.Peers[:2].AwaitCurrent()
+		releaser{Fleet: f}.awaitFleet("--tolerate", "1")
+		if got, _ := os.ReadFile(filepath.Join(part.Out, "current/b")); string(got) != string(Chunks(100, "b")) {
+			part.fatalf("lacks its part, and the wait has succeeded")
+		}
+		late.Get("--beta", "0", "--linger", "0") // so it could not finish by its own reads
+		late.AwaitDone()
+	})
+}
+
+func TestAFollowerThatNamesNoDatasetBorrowsFromTheRightOne(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		r, p, follower := releaser{Fleet: f}, f.Peers[0], f.Followers(1)[0]
+		r.publish("A", "A")
+		f.WriteFile("other/x", []byte("x"))
+		f.Mete("publish", filepath.Join(f.Dir, "other"), filepath.Join(f.Dir, "others"), "--as", "X", "--chunk-size", fmt.Sprint(ChunkSize))
+		const table = "[dataset.%s]\nurl = %q\nout = %q\nrelease = \"current\"\n"
+		config := fmt.Sprintf(table+table, "another", filepath.Join(f.Dir, "others")+"/", p.Out+"-other", "ref", p.URL(), p.Out)
+		p.Process = f.start(p.Name, []string{"agent", "--config", f.WriteFile("mete.toml", []byte(config)), "--fleet", fleet.RosterPath(f.Dir), "--key", p.key,
+			"--every", "2s", "--chunk-size", fmt.Sprint(ChunkSize), "--json", "--nice", "0"})
+		r.reach("A", p)
+		r.publish("B", "B")
+		r.reach("B", p)
+		f.Vault.TakeBill()
+		follower.Get("--release", "A", "--include", "/large").AwaitExit(0)
 		r.expectNoData()
 	})
 }

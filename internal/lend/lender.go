@@ -33,6 +33,8 @@ const (
 	// referrals is how many other borrowers an answer names, of the latest remembered.
 	referrals, remembered = 8, 64
 
+	// mostOpen is how many kept versions members may borrow from at once, and also how many followers may. Each has its list of files in memory.
+	mostOpen = 2
 	// keptOpen is how long the list of a kept version's files stays in memory after its last borrower has gone.
 	keptOpen = 30 * time.Second
 	// idleLimit ends a call on which the borrower has neither asked for anything nor taken anything.
@@ -73,6 +75,7 @@ type offer struct {
 
 // A turn is one borrower's use of a slot.
 type turn struct {
+	of     *offer
 	member bool
 	began  time.Time
 	pieces atomic.Int64 // how many it has been sent, by their bytes
@@ -187,13 +190,14 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 		}
 	}
 	rivals := slices.DeleteFunc(slices.Clone(l.turns), func(other *turn) bool { return other.member != t.member })
-	if len(rivals) >= slots {
+	for t.of = o; !fit(append(rivals, t)); {
 		n := slices.IndexFunc(rivals, (*turn).isOver)
 		if n < 0 {
 			return nil, later, others
 		}
 		rivals[n].end()
 		l.turns = slices.DeleteFunc(l.turns, func(other *turn) bool { return other == rivals[n] })
+		rivals = slices.Delete(rivals, n, n+1)
 	}
 	if address != "" && !slices.Contains(o.borrowers, address) {
 		o.borrowers = append(o.borrowers[max(len(o.borrowers)+1-remembered, 0):], address)
@@ -202,6 +206,17 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 	o.users++
 	o.calls.Add(1)
 	return o, granted, others
+}
+
+// fit reports whether these turns of one kind of borrower may all go on at once.
+func fit(turns []*turn) bool {
+	open := map[*offer]bool{}
+	for _, t := range turns {
+		if t.of.open != nil {
+			open[t.of] = true
+		}
+	}
+	return len(turns) <= slots && len(open) <= mostOpen
 }
 
 func (t *turn) isOver() bool {
@@ -216,6 +231,11 @@ func (l *Lender) copyOf(o *offer) Copy {
 	}
 	l.mu.Lock()
 	if o.opened == nil {
+		for _, other := range l.kept {
+			if other.users == 0 {
+				other.opened = nil
+			}
+		}
 		o.opened = sync.OnceValues(o.open)
 	}
 	open := o.opened

@@ -99,7 +99,7 @@ func TestPageInChromium(t *testing.T) {
 	b.has(250, ".cells .silent")
 	b.has(50, ".cells .convicted")
 	b.shows("#release", "monday")
-	b.shows("#release-note", "published 3 h ago; only "+markup+" switch to it, and the others stay on sunday")
+	b.shows("#release-note", "of ref, published 3 h ago, only "+markup+" switch to it, and the others stay on sunday")
 	b.shows("#behind", "750")
 	b.shows("#down", "250")
 	b.shows("#cost", "700 MB")

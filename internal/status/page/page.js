@@ -75,12 +75,12 @@ function drawAnswer() {
     $(standing).classList.toggle("some", n > 0);
   }
   if (!view.job) return;
-  const notes = [];
+  const notes = view.dataset ? [`of ${view.dataset}`] : [];
   if (view.since) notes.push(release ? `published ${age(view.age_seconds ?? 0)} ago` : `in use for ${age(view.age_seconds ?? 0)}`);
   if (release?.to) notes.push(`only ${release.to} switch to it, and the others stay on ${release.current ?? "no release"}`);
-  say("release-title", `${release ? "Release" : "Version"}${view.dataset ? ` of ${view.dataset}` : ""}`);
+  say("release-title", release ? "Release" : "Version");
   say("release", release?.name ?? view.data_version ?? "–");
-  say("release-note", notes.join("; "));
+  say("release-note", notes.join(", "));
   say("cost", bytes(cost.read_bytes));
   say("cost-note", `from the vault, in ${count(cost.requests)} requests; ${bytes(cost.moved_bytes)} between peers`);
   document.title = `${count(nodes.current)} of ${count(view.size)} current · mete`;
