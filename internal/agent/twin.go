@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// twinRest is how many times as long as each step took the building then rests. That leaves a job six sevenths of the disk.
-	twinRest = 6
 	// twinDelay leaves the disk to the peers that finish just after this one.
 	twinDelay = 500 * time.Millisecond
 	// leastPatched is the size from which a file is worth a copy of its own, where it could be linked.
@@ -110,12 +108,24 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 	if err != nil {
 		return err
 	}
+	watch, copied := a.Checks.WatchTwin(), store.HasTwin(root) // nothing says whether an older twin is made of clones
+	if !copied {
+		worth := a.worthCopying(v, root)
+		err = a.fillTwin(ctx, root, func(name string, info disk.Info) bool { copied = true; return worth(name, info) })
+	}
+	if err == nil {
+		watch(ctx, state.Twin.In(state.Dir(root)), !copied)
+	}
+	return err
+}
+
+func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(string, disk.Info) bool) error {
 	began := time.Now()
-	return store.BuildTwin(nil, root, store.TwinPlan{Copy: a.worthCopying(v, root), Step: func() error {
+	return store.BuildTwin(nil, root, store.TwinPlan{Copy: worthCopying, Step: func() error {
 		if free, size := a.versions.space(); free < size/8 {
 			return errNoRoomForTwin
 		}
-		err := backoff.Sleep(ctx, twinRest*time.Since(began))
+		err := a.Checks.Rest(ctx, time.Since(began))
 		began = time.Now()
 		return err
 	}})

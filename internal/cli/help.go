@@ -19,7 +19,7 @@ var commonFlags = map[string]string{
 
 // flagGroups orders the flags of those commands for --help-all. A flag that is in no group comes last.
 var flagGroups = []struct{ title, flags string }{
-	{"The copy", "out reuse force allow-empty delete-foreign rehash scrub"},
+	{"The copy", "out reuse force allow-empty delete-foreign rehash scrub fresh"},
 	{"Versions", "keep prepare hook local hard-links"},
 	{"Watching the vault", "every settle seal-wait hours priority"},
 	{"Hosts", "hosts launcher port"},

@@ -66,6 +66,8 @@ type Event struct {
 	CopiedBytes       int64 `json:"copied_bytes,omitempty"`       // from last night's version of a file
 	DecompressedBytes int64 `json:"decompressed_bytes,omitempty"` // gained by compression
 
+	OldestCheck float64 `json:"oldest_check_seconds,omitempty"` // with done: the longest time since any piece was read from the disk
+
 	Job string `json:"job,omitempty"` // that is done; peers with the same job and digest have the same links and modes too
 }
 

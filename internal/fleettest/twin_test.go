@@ -115,6 +115,9 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 				n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 0)), sealed: seed%2 == 0, sums: map[string]string{},
 					flags: []string{"--every", "1h", "--settle", "0s", "--keep", "3", fmt.Sprint("--hard-links=", seed%4 >= 2)}}
 				skipIfFull(f)
+				if seed%3 != 1 {
+					n.flags = append(n.flags, "--fresh", "24h")
+				}
 				n.large = n.random(4<<20 + 100_000)
 				for i := range 120 {
 					f.Vault.Put(fmt.Sprintf("small/%d/%d", i%4, i/4), n.random(100))

@@ -46,7 +46,7 @@ func (n *Node) finish() {
 	s, t := n.Status(), n.exchange.Totals()
 	n.report(event.Event{Event: event.Done, Digest: published.Digest.String(), Job: n.jobName(), Reads: s.Reads, ReadBytes: s.ReadBytes,
 		ReusedBytes: s.ReusedBytes, RecalledBytes: max(published.KeptBytes-n.cfg.Recut, 0),
-		MovedBytes: s.MovedBytes, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
+		MovedBytes: s.MovedBytes, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed, OldestCheck: published.Oldest.Round(time.Millisecond).Seconds()})
 	if n.cfg.Linger >= 0 {
 		n.after(n.cfg.Linger, n.leave)
 	}

@@ -58,7 +58,7 @@ func (n *Node) openPipeline() {
 	c := &n.cfg
 	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: source.WatchDigests(c.Source, n.sawDigest), Out: c.Out, Log: c.Log,
 		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice, RefusePlaintext: !c.ReadTwice && !c.Policy.ReadOnce,
-		Rehash: c.Rehash, Scrub: c.Scrub, Vacant: c.Vacant, AwaitPeers: c.AwaitPeers}, n.depot, n.sums, pipelineHost{n})
+		Rehash: c.Rehash, Scrub: c.Scrub, Checks: c.Checks, Vacant: c.Vacant, AwaitPeers: c.AwaitPeers}, n.depot, n.sums, pipelineHost{n})
 }
 
 // pipelineHost is the node as a pipeline.Host.

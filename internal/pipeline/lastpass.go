@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"mete/internal/digest"
+	"mete/internal/intact"
 	"mete/internal/protocol/step"
+	"mete/internal/tripwire"
 )
 
 // Nothing is published, called done or announced to the fleet until each of its bytes has been read from the disk
-// itself, in this run, after it was synced, and found right. Package readback makes that pass. This file runs it,
+// itself, after it was synced, and found right. Package readback makes those checks. This file runs it,
 // and tells the core what it finds. The core hears only that a piece is Unreadable, looks for itself, and repairs it.
 
 const (
@@ -18,13 +20,10 @@ const (
 	// A smaller copy is read too quickly for an overlap to matter. If its files are smaller on
 	// average, the processor limits both the pass and the download, so an overlap gains nothing.
 	overlapBytes, overlapFileBytes = 256 << 20, 256 << 10
-	// startGrace is how long a copy that KeepIntact has just read may take to become complete, without being read again.
-	startGrace = time.Second
 )
 
-// A lastPass is the state of the pass that overlaps the download, and of those that Publish makes.
+// A lastPass is the state of the checks that overlap the download, and of those that Publish makes.
 type lastPass struct {
-	progress chan struct{} // signals that less remains to be done
 	finish   chan struct{} // closed by the first Publish
 	finished sync.Once
 	running  sync.WaitGroup // the overlap
@@ -41,36 +40,30 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// remaining is the bytes that have yet to arrive, or to go through their file's checksum if those are more.
-func (d *Disk) remaining() int64 { return max(d.checker.Missing(), d.unhashed.Load()) }
-
 // overlap runs from Start until the first Publish.
 func (d *Disk) overlap() {
-	layout, pass := d.job.Layout, &d.pass
-	worthwhile := d.cfg.AlwaysOverlap || layout.Bytes() >= max(overlapBytes, int64(len(layout.Files))*overlapFileBytes)
-	o := d.checker.NewOverlap(d.remaining, func() { signal(d.syncSoon) })
-	if d.recalled {
-		if (d.remaining() == 0 || !worthwhile) && !awaits(d, time.After(startGrace)) {
-			return
-		}
-		o.Run(d.ctx, pass.finish)
-	}
-	for worthwhile && !closed(pass.finish) && awaits(d, pass.progress) {
-		if o.Due() {
-			o.Run(d.ctx, pass.finish)
-		}
+	if layout := d.job.Layout; d.cfg.AlwaysOverlap || layout.Bytes() >= max(overlapBytes, int64(len(layout.Files))*overlapFileBytes) {
+		d.checker.Follow(d.ctx, download{d})
 	}
 }
 
-// awaits reports false if the overlap is ended before the event comes.
-func awaits[T any](d *Disk, event <-chan T) bool {
-	select {
-	case <-event:
-		return true
-	case <-d.pass.finish:
-	case <-d.ctx.Done():
+// download is the Disk as a readback.Download.
+type download struct{ *Disk }
+
+// Remaining is the bytes that have yet to arrive, or to go through their file's checksum if those are more.
+func (d download) Remaining() int64 { return max(d.checker.Missing(), d.unhashed.Load()) }
+
+func (d download) Hurry() { signal(d.syncSoon) }
+
+func (d download) Pause(wait time.Duration) bool {
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-d.pass.finish:
+		case <-d.ctx.Done():
+		}
 	}
-	return false
+	return !closed(d.pass.finish) && d.ctx.Err() == nil
 }
 
 // finishPass reads all that is not checked yet, and reports whether the whole copy is right. If not, either the run
@@ -105,6 +98,19 @@ func (d *Disk) digests() ([]digest.Sum, bool) {
 	}
 	d.host.Stop(fmt.Errorf("a temporary file beside %s keeps losing what was written to it: %w", d.cfg.Out, step.ErrBadDisk))
 	return nil, false
+}
+
+// untouchedBy returns a function that reports whether a file with some stamp is as a record has it.
+func (d *Disk) untouchedBy(record intact.Record) func(file int, now tripwire.Stamp) bool {
+	return func(file int, now tripwire.Stamp) bool {
+		was, ok := record.Get(d.job.Files[file].Name)
+		return ok && was.Stamp == now
+	}
+}
+
+// notePublished tells the checker that the copy is in place, with these stamps on record.
+func (d *Disk) notePublished(stamps []tripwire.Stamp) {
+	d.checker.Published(stamps, func() func(int, tripwire.Stamp) bool { return d.untouchedBy(intact.Load(d.cfg.Out)) })
 }
 
 // found takes the pieces that a pass has found wrong.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -46,6 +47,7 @@ type passRig struct {
 	data    []byte   // of both files
 	doubted sync.Map // by piece
 	close   func()
+	now     atomic.Int64 // the checker's clock
 }
 
 const passPieces = 2 * 32
@@ -66,7 +68,8 @@ func newPassRig(t *testing.T, out string) *passRig {
 	st, recovered, err := depot.OpenStoreOn(r.fs, out, j, depot.Policy{})
 	must(t, err)
 	cfg := Config{Out: out, Source: new(memorySource), Log: slog.New(slog.DiscardHandler), AlwaysOverlap: true}
-	cfg.Job = j
+	cfg.Job, cfg.Checks = j, new(readback.History)
+	cfg.Checks.SetClock(func() time.Time { return time.Unix(1, r.now.Load()) })
 	d, _ := New(cfg, depot.New(st, recovered, &protocol.Config{Job: j}), NewSumNotes(cfg.Resolved, cfg.Log), r)
 	r.shared = d.shared
 	r.ctx, r.stop = context.WithCancelCause(t.Context())
@@ -111,11 +114,21 @@ func TestTheLastPassBeginsBeforeTheDownloadEnds(t *testing.T) {
 	t.Parallel()
 	r := newPassRig(t, filepath.Join(t.TempDir(), "out"))
 	r.fs.rotten.Store("a", true)
-	r.put(0, passPieces-1)
+	r.put(0, passPieces/2)
 	must(t, r.disk.Sync())
 	r.disk.Start(r.ctx)
-	<-r.fs.reads
-	r.put(passPieces-1, passPieces)
+	next := passPieces / 2
+	for ; r.fs.read.Load() == 0; next++ { // the checker waits for a sign that the download is moving
+		if next == passPieces {
+			t.Fatal("nothing was read during the download")
+		}
+		r.put(next, next+1)
+		select {
+		case <-r.fs.reads:
+		case <-time.After(time.Second):
+		}
+	}
+	r.put(next, passPieces)
 	r.refuses("a", 0)
 	r.publishes()
 }

@@ -25,6 +25,7 @@ import (
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
+	"mete/internal/readback"
 	"mete/internal/resolve"
 	"mete/internal/source"
 )
@@ -41,10 +42,11 @@ type Config struct {
 	ReadTwice       bool  // read twice whatever no checksum or seal would check in time
 	RefusePlaintext bool  // as in source.Reader
 
-	SyncEvery     time.Duration // 0 is twice a second; only tests set it
-	AlwaysOverlap bool          // begin the last pass early however small the copy is; only tests set it
-	Rehash        bool          // compute the digest and checksum even of files that are untouched since the last run
-	Scrub         time.Duration // how often to read the whole copy after done; 0 is never
+	SyncEvery     time.Duration     // 0 is twice a second; only tests set it
+	AlwaysOverlap bool              // begin the last pass early however small the copy is; only tests set it
+	Rehash        bool              // compute the digest and checksum even of files that are untouched since the last run
+	Scrub         time.Duration     // how often to read the whole copy after done; 0 is never
+	Checks        *readback.History // what the jobs of an agent share; it may be nil
 	// Vacant, if not nil, reports that the output has been taken away. The scrub then repairs nothing.
 	Vacant func() bool
 	// AwaitPeers, if not nil, is called when the vault no longer has the version of a piece. It returns

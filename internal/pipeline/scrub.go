@@ -5,68 +5,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/state"
 )
 
-// The scrub reads the copy slowly, round and round, to find the rot that no stamp shows.
-//
-// Each piece has its moment in the period. All that a peer keeps is the moment up to which it
-// has come, so the scrub goes on across restarts and versions. When it is behind it catches up.
-const (
-	scrubCatchUp   = 20e6 // bytes a second
-	scrubSaveEvery = 10 * time.Minute
-)
-
-var scrubNote = state.Bytes(state.Scrubbed)
-
-// scrub runs from done until the node stops. The core hears of a bad piece, and has it repaired.
+// scrub runs from done until the node stops. It reads the copy slowly, round and round, to find
+// the rot that no stamp shows. The core hears of a bad piece, and has it repaired.
 func (d *Disk) scrub() {
-	layout, period := d.job.Layout, d.cfg.Scrub
-	if period <= 0 {
-		return
-	}
-	slots := time.Duration(max(layout.Pieces(), 1))
-	slot := max(period/slots, 1)
-	round := slot * slots
-
-	var reached time.Time
-	note, _ := scrubNote.Read(d.cfg.Home)
-	if now := time.Now(); reached.UnmarshalBinary(note) != nil || reached.After(now) {
-		reached = now
-	} else if now.Sub(reached) > round { // a round behind, in the same place
-		reached = reached.Add((now.Sub(reached) - 1).Truncate(round))
-	}
-	saved := time.Now()
-	save := func() {
-		note, _ := reached.MarshalBinary()
-		_ = scrubNote.Write(d.cfg.Home, note) // or else some is read twice
-		saved = time.Now()
-	}
-	defer save()
 	vacant := func() bool { return d.cfg.Vacant != nil && d.cfg.Vacant() }
-
-	for buf := d.checker.ScrubBuffer(); ; {
-		piece := int(reached.UnixNano() % int64(round) / int64(slot))
-		var at dataset.Piece
-		if piece < layout.Pieces() {
-			at = layout.Piece(piece)
-		}
-		pause := min(slot/2, time.Duration(float64(at.Size)/scrubCatchUp*float64(time.Second)))
-		if !d.pause(max(time.Until(reached.Add(slot)), pause)) {
-			return
-		}
-		if piece == 0 && !vacant() {
+	found := func(piece int) {
+		at := d.job.Layout.Piece(piece)
+		d.cfg.Log.Warn("the scrub found rot; fetching the piece again", "file", d.depot.Path(at.File), "offset", at.Offset)
+		d.refetch([]int{piece})
+	}
+	for period := d.cfg.Checks.Period(d.cfg.Scrub); period > 0 && d.checker.Roll(d.ctx, period, vacant, found); {
+		if !vacant() {
 			d.CheckShapes()
-		}
-		if piece < layout.Pieces() && d.checker.Scrub(piece, buf, vacant) {
-			d.cfg.Log.Warn("the scrub found rot; fetching the piece again", "file", d.depot.Path(at.File), "offset", at.Offset)
-			d.refetch([]int{piece})
-		}
-		if reached = reached.Add(slot); time.Since(saved) > scrubSaveEvery {
-			save()
 		}
 	}
 }

@@ -19,6 +19,9 @@ func (c *Checker) keepPart(index int, data []byte, part digest.Part) place {
 	return c.parts.put(part)
 }
 
+// needsParts reports whether the parts of a unit are wanted: for its digest, or for that of the next job's patched file. The caller holds mu.
+func (c *Checker) needsParts(unit int32) bool { return !c.units[unit].kept || c.History.Fresh > 0 }
+
 // keep takes over the digests of a unit's files from an earlier run, if all are known. It is part of Recall.
 func (c *Checker) keep(u *unit, known func(file int) (digest.Sum, bool)) {
 	var sums []byte

@@ -117,12 +117,19 @@ func (c *Checker) bytesIn(w window, index int) []byte {
 // accept marks a piece as checked, unless it has changed since it was claimed.
 func (c *Checker) accept(index int, was piece, w window, part digest.Part) {
 	c.mu.Lock()
-	kept := c.units[was.unit].kept
+	needed := c.needsParts(was.unit)
 	c.mu.Unlock()
-	if was.part == 0 && !kept {
+	if was.part == 0 && needed {
 		was.part = c.keepPart(index, c.bytesIn(w, index), part)
 	}
 	at := c.Layout.Piece(index)
+	if at.Pack && c.History.Fresh > 0 && was.members == 0 {
+		var roots []dataset.Hash
+		for e := range c.Layout.Extents(index) {
+			roots = append(roots, c.ExtentRoot(e, e.Of(w.bytes)))
+		}
+		was.members = c.keepMembers(roots)
+	}
 	tailBefore, head := w.around(at.Offset)
 	tail, headAfter := w.around(at.Offset + int64(at.Size))
 
@@ -132,14 +139,20 @@ func (c *Checker) accept(index int, was piece, w window, part digest.Part) {
 	if p.turn != was.turn {
 		return
 	}
-	p.part, p.head, p.tail = was.part, head, tail
+	p.part, p.members, p.at, p.head, p.tail = was.part, was.members, was.at, head, tail
 	c.set(index, checked)
 	// Writing this piece rewrote the edges of its neighbours, which may have been checked before that.
-	if c.sharesFile(index, index-1) && c.pieces[index-1].state == checked && c.pieces[index-1].tail != tailBefore {
-		c.set(index-1, unchecked)
+	if c.sharesFile(index, index-1) {
+		before := &c.pieces[index-1]
+		if before.seenTail = tailBefore; before.state == checked && before.tail != tailBefore {
+			c.set(index-1, unchecked)
+		}
 	}
-	if c.sharesFile(index, index+1) && c.pieces[index+1].state == checked && c.pieces[index+1].head != headAfter {
-		c.set(index+1, unchecked)
+	if c.sharesFile(index, index+1) {
+		after := &c.pieces[index+1]
+		if after.seenHead = headAfter; after.state == checked && after.head != headAfter {
+			c.set(index+1, unchecked)
+		}
 	}
 }
 
@@ -151,22 +164,6 @@ func (c *Checker) reject(index int, was piece) bool {
 		return false
 	}
 	c.set(index, spoilt)
+	c.disbelieve()
 	return true
-}
-
-// ScrubBuffer returns a buffer for Scrub.
-func (c *Checker) ScrubBuffer() []byte {
-	return disk.StoredBuffer(c.Layout.PieceSize() + 2*disk.DirectBlock)
-}
-
-// Scrub reads one piece outside any pass. If that is wrong, and not excused, it becomes Spoilt, and Scrub reports true.
-func (c *Checker) Scrub(index int, buf []byte, excused func() bool) (wrong bool) {
-	s := span{first: index, was: make([]piece, 1)}
-	if index < len(c.pieces) {
-		s.was[0] = c.piece(index)
-	}
-	_ = c.inspect(s, buf, c.Retry, func(_ int, right bool, _ window, _ digest.Part) { // an error has stopped the run
-		wrong = !right && !excused() && (index >= len(c.pieces) || c.reject(index, s.was[0]))
-	})
-	return wrong
 }

@@ -28,7 +28,9 @@ type copying struct {
 	layout *dataset.Layout
 	t      *testing.T
 	truth  [][]byte
-	read   atomic.Int64 // bytes
+	read   atomic.Int64  // bytes
+	now    atomic.Int64  // the checker's clock, which only reads and the test move
+	cost   time.Duration // of reading one byte
 	// below, if set, sees each read of the disk itself, and may change what it gives.
 	below atomic.Pointer[func(file int, offset int64, data []byte)]
 }
@@ -59,7 +61,9 @@ func newCopying(t *testing.T, pieceSize int, alias bool, sizes ...int) *copying 
 	if c.Store, _, err = store.Open(options); err != nil {
 		t.Fatal(err)
 	}
-	c.Checker = New(Config{Layout: layout, Disk: c, Scratch: dir, ErrLost: store.ErrLost, Found: func([]int) {},
+	history := new(History)
+	history.SetClock(func() time.Time { return time.Unix(1, c.now.Load()) })
+	c.Checker = New(Config{Layout: layout, Disk: c, History: history, Scratch: dir, ErrLost: store.ErrLost, Found: func([]int) {},
 		Hash:  func(_ int, data []byte) (dataset.Hash, digest.Part) { return rootOf(data), nil },
 		Retry: func(_ int, read func() error) error { return read() }})
 	t.Cleanup(func() {
@@ -77,6 +81,7 @@ func (c *copying) ReadStoredRange(file int, offset int64, size int, buf []byte) 
 		(*below)(file, offset, data)
 	}
 	c.read.Add(int64(size))
+	c.now.Add(int64(size) * int64(c.cost))
 	return data, err
 }
 
@@ -338,7 +343,7 @@ func TestRecallIsThePassOfACopyThatHasNotChanged(t *testing.T) {
 		recall := func() int {
 			c.Checker.Close()
 			c.Checker = New(c.Config)
-			return c.Recall(t.Context(), c.Synced(), true, func(file int) (digest.Sum, bool) { return blake3.Sum256(c.truth[file]), known }).Count(0, c.layout.Pieces())
+			return c.Recall(t.Context(), c.Synced(), true, Past{Digest: func(file int) (digest.Sum, bool) { return blake3.Sum256(c.truth[file]), known }}).Count(0, c.layout.Pieces())
 		}
 		if right := recall(); right != c.layout.Pieces() || c.repair() != nil || (c.KeptBytes() > 0) != known {
 			t.Errorf("%d pieces were recalled, and the digests of %d bytes", right, c.KeptBytes())

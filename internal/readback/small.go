@@ -44,7 +44,7 @@ func (c *Checker) lacksParts(s span) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, was := range s.was {
-		if was.part != 0 || c.units[was.unit].kept {
+		if was.part != 0 || !c.needsParts(was.unit) {
 			return false
 		}
 	}
@@ -61,7 +61,7 @@ func (c *Checker) share(s span, part place) place {
 		}
 	}
 	for index := s.first; index < s.end(); index++ {
-		c.pieces[index].part = part
+		c.pieces[index].part, c.pieces[index].sharesPart = part, true
 	}
 	return part
 }

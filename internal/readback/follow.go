@@ -1,0 +1,101 @@
+package readback
+
+import (
+	"context"
+	"time"
+)
+
+// While a download goes on, the checker reads a piece only if that check should still be good when the download ends.
+// So it begins late on a slow link, rests in a stall, and reads nothing twice unless the end comes later than it seemed.
+
+const (
+	// followReaders keep a disk busy. More would only make each write of the download queue for longer.
+	followReaders = 6
+	// mostProbed bounds what is read only to learn the disk's speed.
+	mostProbed = 64 << 20
+	// leastPause is the shortest rest of a checker that has nothing to read, and longestPause the longest.
+	leastPause, longestPause = 10 * time.Millisecond, 250 * time.Millisecond
+)
+
+// A Download is what Follow follows.
+type Download interface {
+	// Remaining returns the bytes that have yet to come before the copy can be complete.
+	Remaining() int64
+	// Hurry asks for a sync soon. It does not wait.
+	Hurry()
+	// Pause rests, and reports false if the download ends first. With no time to rest it only asks.
+	Pause(time.Duration) bool
+}
+
+// Follow checks pieces as they are synced, until the download or ctx ends.
+func (c *Checker) Follow(ctx context.Context, d Download) {
+	p := c.newPass(ctx)
+	p.width = followReaders
+	defer func() {
+		wrong, _ := p.end() // Finish will meet the same error
+		c.report(wrong)
+	}()
+	f := forecast{Checker: c, download: d}
+	for pause := time.Duration(0); d.Pause(pause) && p.ctx.Err() == nil; {
+		c.mu.Lock()
+		pause = min(max(c.speed.timeFor(c.total)/64, leastPause), longestPause)
+		c.mu.Unlock()
+		c.report(p.takeWrong())
+		left, life, due := f.due()
+		if !due {
+			pause = max(pause, longestPause/4)
+			continue
+		} else if left < time.Second { // further from the end, the usual syncs keep up
+			d.Hurry()
+		}
+		c.mu.Lock()
+		c.expire(c.History.clock.now() + left - life/8*7) // which leaves some time for Finish
+		c.mu.Unlock()
+		for s := range p.claimUnchecked(c.Disk.Synced(), false) {
+			p.send(s)
+			c.report(p.takeWrong())
+			if _, _, due := f.due(); !due || !d.Pause(0) {
+				break
+			}
+		}
+	}
+}
+
+func (c *Checker) report(wrong []int) {
+	if wrong != nil {
+		c.Found(wrong)
+	}
+}
+
+// A forecast tells when a download will end, by its progress in the last half of a check's life or more.
+type forecast struct {
+	*Checker
+	download     Download
+	older, newer mark
+	begun        bool
+}
+
+type mark struct {
+	at        moment
+	remaining int64
+}
+
+// due reports whether a check that is made now is likely to last until the download ends, and how far off that is.
+func (f *forecast) due() (left, life time.Duration, due bool) {
+	now := mark{f.History.clock.now(), f.download.Remaining()}
+	f.mu.Lock()
+	life, probing := f.life(), f.speed.bytes < min(f.total/32, mostProbed)
+	f.mu.Unlock()
+	if !f.begun {
+		f.older, f.newer, f.begun = now, now, true
+	} else if now.at-f.newer.at > life/2 {
+		f.older, f.newer = f.newer, now
+	}
+	// Where the disk is the limit, each read holds up a write. A pass that began with the download would then take all its life.
+	arrived := f.older.remaining - now.remaining
+	if arrived <= 0 || now.remaining > f.total/3*2 {
+		return 0, life, false
+	}
+	left = time.Duration(min(float64(now.at-f.older.at)*float64(now.remaining)/float64(arrived), float64(life)))
+	return min(left, life/4*3), life, left <= life/4*3 || probing
+}

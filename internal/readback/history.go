@@ -1,0 +1,164 @@
+package readback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/background"
+	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/tripwire"
+)
+
+// A History is what the jobs of one agent have in common. Under Fresh it hands the checks of one version on to the next.
+// It is kept in memory only, so a new process has none. The zero value remembers nothing.
+type History struct {
+	// Fresh is how long a check stays good for later jobs. With zero, each job reads all of its copy.
+	Fresh time.Duration
+	// Pacer paces the reads between jobs. Several Histories may share it. If it is nil, this one has its own.
+	Pacer *background.Pacer
+	pacer background.Pacer
+
+	clock clock
+
+	mu        sync.Mutex
+	published *record // of the last copy that was published
+	twin      *record // of that copy's twin
+}
+
+// SetClock is for tests. It comes before any other call.
+func (h *History) SetClock(now func() time.Time) { h.clock.source = now }
+
+// Rest is background.Pacer's, for all idle work on the disk.
+func (h *History) Rest(ctx context.Context, worked time.Duration) error {
+	return cmp.Or(h.Pacer, &h.pacer).Rest(ctx, worked)
+}
+
+// Period returns how long a round of Roll may take, given how often the operator wants rot to be looked for. Zero is never.
+func (h *History) Period(scrub time.Duration) time.Duration {
+	if h == nil || h.Fresh == 0 {
+		return scrub
+	}
+	return max(min(cmp.Or(scrub, h.Fresh), h.Fresh/4*3), 1) // the rest of a check's life is for the next job
+}
+
+// A record is what a checker knew of some files. No job uses it before that checker has closed.
+type record struct {
+	files     []recordedFile // by inode
+	pieceSize int64
+	roots     []dataset.Hash // by piece
+	pieces    []piece        // as they stood at the close; nil until then
+	parts     *spool
+
+	// These are set only while the checker is open.
+	config    Config
+	untouched func() func(file int, now tripwire.Stamp) bool
+
+	// These are set only for a twin.
+	folder string
+	names  []string // of files
+	at     []moment // by piece; nil if the files are clones, and so share the checks of the published ones
+}
+
+type recordedFile struct {
+	stamp      tripwire.Stamp
+	piece, nth int32 // its first piece, and which of that piece's extents it is
+	name       int32 // its place in the job's files, or in a twin's names
+}
+
+// find returns the recorded file that has this inode. A newer file may have been given the same number, so the birth must be known too.
+func (r *record) find(info disk.Info) (f recordedFile, ok bool) {
+	if r == nil {
+		return f, false
+	}
+	at, ok := slices.BinarySearchFunc(r.files, info.ID, func(f recordedFile, inode uint64) int { return cmp.Compare(f.stamp.Inode, inode) })
+	if !ok {
+		return f, false
+	}
+	return r.files[at], info.Born != 0 && info.Born <= r.files[at].stamp.Changed
+}
+
+func (r *record) sortFiles() {
+	slices.SortFunc(r.files, func(a, b recordedFile) int { return cmp.Compare(a.stamp.Inode, b.stamp.Inode) })
+}
+
+// Published says that the copy has passed, and is in place with these stamps. From now on no check lapses, since done has been earned.
+// Each call of untouched returns a function that reports whether a file with a stamp is known to be as it is now.
+func (c *Checker) Published(stamps []tripwire.Stamp, untouched func() func(file int, now tripwire.Stamp) bool) {
+	var r *record
+	if c.History.Fresh > 0 {
+		r = &record{pieceSize: int64(c.Layout.PieceSize()), roots: make([]dataset.Hash, len(c.pieces)), parts: c.parts, config: c.Config, untouched: untouched}
+		for index := range c.pieces {
+			r.roots[index], _ = c.Disk.SyncedRoot(index)
+			nth := int32(0)
+			for e := range c.Layout.Extents(index) {
+				if e.Offset == 0 {
+					r.files = append(r.files, recordedFile{stamps[e.File], int32(index), nth, int32(e.File)})
+				}
+				nth++
+			}
+		}
+		r.sortFiles()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.served, c.record, c.earlier = true, r, earlier{}
+	c.History.replace(r)
+}
+
+// replace forgets everything, and then remembers a published copy, unless that is nil.
+func (h *History) replace(published *record) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if old := h.published; old != nil && old.pieces != nil { // otherwise its checker still has the spool
+		old.parts.close()
+	}
+	h.published, h.twin = published, nil
+}
+
+// retract comes before a published copy changes. The caller holds mu.
+func (c *Checker) retract() {
+	if c.record != nil {
+		c.record = nil
+		c.History.replace(nil)
+	}
+}
+
+// disbelieve follows any sign that the disk has lost something. No check of an earlier job counts after that. The caller holds mu.
+func (c *Checker) disbelieve() {
+	if c.record, c.earlier = nil, (earlier{}); !c.ofTwin {
+		c.History.replace(nil)
+	}
+}
+
+// bequeath completes the checker's record, and reports whether the History has taken over the spool with it.
+func (c *Checker) bequeath() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h, r := c.History, c.record
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r == nil || r != h.published {
+		return false
+	}
+	r.pieces, r.config, r.untouched = append([]piece{}, c.pieces...), Config{}, nil
+	return true
+}
+
+// earlier holds the records that a job may take checks from. Either may be nil.
+type earlier struct{ published, twin *record }
+
+func (h *History) earlier() (e earlier) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.published == nil || h.published.pieces == nil {
+		return e
+	}
+	if e.published = h.published; h.twin != nil && h.twin.folder == "" {
+		e.twin = h.twin
+	}
+	return e
+}
