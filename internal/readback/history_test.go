@@ -240,7 +240,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 		"the scrub has renewed the checks of the published files": {read: [2]int64{large, smallSize},
 			idle: func(n *twoNights) {
 				n.now.Add(int64(fresh))
-				n.first.Roll(n.t.Context(), time.Minute, nil, nil)
+				n.first.Roll(n.t.Context(), time.Millisecond, nil, nil)
 			}},
 		"the scrub has found rot": {read: all,
 			idle: func(n *twoNights) {

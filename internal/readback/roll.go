@@ -31,7 +31,7 @@ func (c *Checker) Roll(ctx context.Context, period time.Duration, excused func()
 			return false
 		}
 	}
-	return len(order) > 0 || backoff.Sleep(ctx, period) == nil
+	return backoff.Sleep(ctx, began+max(period/8, time.Millisecond)-clock.now()) == nil // or pieces that cannot be checked would be tried without end
 }
 
 // byAge returns the pieces that are present, from the oldest check on, and then the seal's pages.
