@@ -86,6 +86,9 @@ func rollTwin(ctx context.Context, cfg Config, original, twin *record) []moment 
 // HandOver comes just before a job may take the twin, and after the function that WatchTwin returned has ended.
 // It forgets the files that have been touched since they were surveyed, or that an earlier try has taken.
 func (h *History) HandOver() {
+	if h == nil {
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	twin := h.twin
