@@ -108,18 +108,15 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 	if err != nil {
 		return err
 	}
-	watch, copied := a.Checks.WatchTwin(), store.HasTwin(root) // nothing says whether an older twin is made of clones
-	if !copied {
-		worth := a.worthCopying(v, root)
-		err = a.fillTwin(ctx, root, func(name string, info disk.Info) bool { copied = true; return worth(name, info) })
-	}
-	if err == nil {
-		watch(ctx, state.Twin.In(state.Dir(root)), !copied)
+	folder, worth := state.Twin.In(state.Dir(root)), a.worthCopying(v, root)
+	watch, cloned := a.Checks.WatchTwin(), gone(folder) // nothing says whether an older twin is made of clones
+	if err = a.fillTwin(ctx, root, func(name string, size int64) bool { cloned = false; return worth(name, size) }); err == nil {
+		watch(ctx, root, folder, cloned)
 	}
 	return err
 }
 
-func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(string, disk.Info) bool) error {
+func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(string, int64) bool) error {
 	began := time.Now()
 	return store.BuildTwin(nil, root, store.TwinPlan{Copy: worthCopying, Step: func() error {
 		if free, size := a.versions.space(); free < size/8 {

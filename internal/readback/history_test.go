@@ -193,7 +193,7 @@ func (n *twoNights) buildTwin(built func(*twoNights)) {
 	must(n.t, os.WriteFile(path, n.first.truth[0], 0o644))
 	must(n.t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 	built(n)
-	watch(ctx, n.twin, false)
+	watch(ctx, n.first.folder, n.twin, false)
 }
 
 // importSecond patches the twin, and links the small files into it.

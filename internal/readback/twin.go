@@ -12,18 +12,18 @@ import (
 // The next job starts from the twin of the published copy (see store.BuildTwin), so the twin needs checks too.
 // A clone shares the blocks of the published file, and so its checks. A copy has a checker of its own.
 
-// WatchTwin comes before the twin of the published copy is built. Call the result once the twin is in a folder.
+// WatchTwin comes before the twin of the published copy is built. Call the result once the twin of out is in a folder.
 // That keeps the twin's checks young until ctx ends. Without Fresh, or if the copy has changed in between, it does nothing.
-func (h *History) WatchTwin() func(ctx context.Context, folder string, cloned bool) {
+func (h *History) WatchTwin() func(ctx context.Context, out, folder string, cloned bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	original := h.published
 	if h.twin = nil; original == nil || original.untouched == nil {
-		return func(context.Context, string, bool) {}
+		return func(context.Context, string, string, bool) {}
 	}
 	cfg, untouched := original.config, original.untouched
-	return func(ctx context.Context, folder string, cloned bool) {
-		twin := surveyTwin(ctx, cfg, original, folder, cloned, untouched())
+	return func(ctx context.Context, out, folder string, cloned bool) {
+		twin := surveyTwin(ctx, cfg, original, out, folder, cloned, untouched())
 		if !cloned && len(twin.files) > 0 {
 			twin.at = rollTwin(ctx, cfg, original, twin)
 		}
@@ -36,7 +36,7 @@ func (h *History) WatchTwin() func(ctx context.Context, folder string, cloned bo
 }
 
 // surveyTwin records the twin's files. A clone counts only if nobody has touched its original.
-func surveyTwin(ctx context.Context, cfg Config, original *record, folder string, cloned bool, untouched func(int, tripwire.Stamp) bool) *record {
+func surveyTwin(ctx context.Context, cfg Config, original *record, out, folder string, cloned bool, untouched func(int, tripwire.Stamp) bool) *record {
 	twin := &record{folder: folder}
 	fsys, release := disk.Keeping(disk.OS)
 	defer release()
@@ -49,7 +49,7 @@ func surveyTwin(ctx context.Context, cfg Config, original *record, folder string
 			break
 		} else if err != nil || info.Type != 0 || info.ID == f.stamp.Inode || info.Size != f.stamp.Size || info.Modified != f.stamp.Modified {
 			continue
-		} else if now, _ := fsys.Stat(cfg.Disk.Path(int(f.name))); cloned && (now.ID != f.stamp.Inode || !untouched(int(f.name), tripwire.StampFrom(now))) {
+		} else if now, _ := fsys.Stat(disk.Join(out, name)); cloned && (now.ID != f.stamp.Inode || !untouched(int(f.name), tripwire.StampFrom(now))) {
 			continue
 		}
 		twin.files, twin.names = append(twin.files, recordedFile{tripwire.StampFrom(info), f.piece, f.nth, int32(len(twin.names))}), append(twin.names, name)
