@@ -29,7 +29,7 @@ type lookFunc func(offset int64, size int, use func(stored []byte)) bool
 
 // differing returns the ranges of data that a file does not have at an offset, or nil if it does not say. misses counts the calls in a row that have found nothing alike.
 func differing(look lookFunc, misses *atomic.Int64, data []byte, offset int64) (ranges []Range) {
-	if missed := misses.Add(1); missed > missesInARow && missed%probeEvery != 0 {
+	if misses.Load() >= missesInARow && misses.Add(1)%probeEvery != 0 {
 		return nil
 	}
 	probe, alike := min(len(data), probeBytes), false
@@ -40,6 +40,8 @@ func differing(look lookFunc, misses *atomic.Int64, data []byte, offset int64) (
 	}
 	if alike && look(offset, len(data), func(stored []byte) { ranges = differingBlocks(stored, data, offset) }) {
 		misses.Store(0)
+	} else {
+		misses.Add(1)
 	}
 	return ranges
 }
@@ -60,7 +62,7 @@ func (s *Store) DifferFromLast(piece int, data []byte) []Range {
 		defer f.Close()
 		f.Advise(disk.NoReadAhead, 0, 0)
 		return lookThroughCache(f, offset, size, use)
-	}, &s.lastMisses, data, at.Offset)
+	}, &s.lastMisses[at.File%len(s.lastMisses)], data, at.Offset)
 }
 
 func lookThroughCache(f disk.File, offset int64, size int, use func([]byte)) bool {
