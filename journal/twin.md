@@ -31,6 +31,10 @@ Three agents, each on a throttled disk of its own, with 300 MB and a seal: 1% ov
 - **A power cut could give a twin its name back** after a job had written to it, since only one side of the rename was synced. The crash test found that. The read-back would have caught the bytes.
 - **Comparing a piece with the stage read it a second time.** A piece from a peer was made from the old file, so it is compared with that, in the page cache.
 
+**An honest peer signed old bytes, and the twin was not the cause.** One run of `TestAPublisherWhoKeepsMtimes` on a loaded machine ended with a conviction. A file had kept its ETag and got a new hash.
+The judge takes a finished copy's facts only as guesses then, but a part of a read is never marked as finished, so it passed for a read of the new version. Such facts now go with their version.
+The cause was found by reading, and `TestAPartOfAReadGoesWithTheFinishedVersionThatItIsOf` shows it; the failed run's state was not kept.
+
 ## Rejected
 
 - *Hard links in the twin.* They would move a fourth of a small-file night's writes into idle time. But a third name changes what every test of a link count means, as when a chmod is

@@ -83,9 +83,7 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 		}
 	}
 	superseded := h.superseded(file, all)
-	unrelated := func(f facts.Fact) bool {
-		return !h.known.judge.Related(file, f) || f.File.Name == b.is.Name && slices.Contains(superseded, f.File.Version)
-	}
+	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) }
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
 	for _, f := range slices.Concat(foreign, own) {
 		if !slices.Contains(b.versions, f.File.Version) && !f.Why.Guessed {

@@ -47,18 +47,32 @@ func (h *importer) listLast(file int, was dataset.File) {
 	}
 }
 
-// superseded returns the finished versions, among some facts, that a sealed job's file has replaced. The seal will say which
-// pieces have stayed, and the job then finds those by their roots. So such a version is not worth reading as a guess.
-func (h *importer) superseded(file int, all []facts.Fact) (versions []string) {
-	is := &h.job.Files[file]
+// superseded returns a function that reports whether one of some facts is about a finished version which a file has replaced.
+//
+// A seal will say which pieces have stayed, and the job then finds those by their roots, so it reads no guess for them. Elsewhere
+// a new checksum may be all that shows the change. A part of a read is never Final, and must not pass for one of the new version.
+func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool {
+	is, judge := &h.job.Files[file], h.known.judge
+	var sealedOver, finished []*dataset.File
 	for _, f := range all {
 		was := f.File
-		if h.job.Rule == job.Seal && f.Why.Final && was.Version != is.Version && was.Name == is.Name && was.Object == is.Object &&
-			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !slices.Contains(versions, was.Version) && !facts.Relabelled(*was, *is) {
-			versions = append(versions, was.Version)
+		if !f.Why.Final || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
+			continue
+		} else if finished = append(finished, was); h.job.Rule == job.Seal && was.Version != is.Version && was.Object == is.Object &&
+			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !facts.Relabelled(*was, *is) {
+			sealedOver = append(sealedOver, was)
 		}
 	}
-	return versions
+	return func(f facts.Fact) bool {
+		return slices.ContainsFunc(sealedOver, versionOf(f)) || !f.Why.Final && judge.Same(file, f) && slices.ContainsFunc(finished, versionOf(f))
+	}
+}
+
+// versionOf returns a function that reports whether a fact is about a file, with the same checksum.
+func versionOf(f facts.Fact) func(*dataset.File) bool {
+	return func(other *dataset.File) bool {
+		return f.File.Name == other.Name && f.File.Same(*other) && f.File.Checksum == other.Checksum
+	}
 }
 
 // beginAsLast follows the import of all files. It notes the roots of what it has put in place, and returns Imported.Patched.

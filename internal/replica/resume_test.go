@@ -172,3 +172,23 @@ func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
 		}
 	})
 }
+
+// The publisher has kept the file's time and size, so only its new hash shows the change. A peer that took the old chunks for its own reads would sign them.
+func TestAPartOfAReadGoesWithTheFinishedVersionThatItIsOf(t *testing.T) {
+	t.Parallel()
+	byTime := func(s *job.Spec) { s.Files[0].Version = `"3b9aca00-3e8"` }
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, byTime)
+	work(t, out, j, func(d *depot.Depot) {
+		_, data := truth(j, 2)
+		d.KeepChunk(20, data[:10])
+		write(t, d, j, 0, j.Layout.Pieces())
+		publish(t, d, j)
+	})
+	changed := newJob(t, all(byTime, jobKinds()["checksum+stale"]))
+	inherit(t, out, changed)
+	work(t, out, changed, func(d *depot.Depot) {
+		if d.Chunk(20) != nil {
+			t.Error("it has a chunk of the old version")
+		}
+	})
+}
