@@ -11,7 +11,7 @@ import (
 type Drafter interface {
 	// MayDraft reports whether Draft is to be called for a piece. It does not wait for the disk.
 	MayDraft(piece int) bool
-	// Draft may write anywhere in buf, which has the piece's size. It returns the parts that it has guessed, in whole chunks.
+	// Draft may write anywhere in buf, which has the piece's size. It returns the parts that it has guessed, in order and in whole chunks.
 	Draft(piece int, buf []byte) []dataset.Extent
 }
 
@@ -20,26 +20,60 @@ func (d *Depot) mayDraft(piece int) bool {
 	return ok && drafter.MayDraft(piece)
 }
 
-// draft comes first for a Reading that has its buffer. It adds the guessed chunks to those that are not to be bought, unless better ones are known.
+// draft comes first for a Reading that has its buffer. If the piece has a draft, or had one in an earlier run, it
+// fills in all that is known or guessed, and leaves the Reading an extent for each gap. So the gaps are read
+// side by side, and only what the vault gives is ever saved.
 func (d *Depot) draft(r *Reading) {
-	if !r.prepared || !d.mayDraft(r.Piece) {
+	at := d.job.Layout.Piece(r.Piece)
+	var guessed []dataset.Extent
+	if r.prepared && d.mayDraft(r.Piece) {
+		guessed = d.earlier.(Drafter).Draft(r.Piece, r.Data)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	part := d.parts[r.Piece]
+	if r.gapped = len(guessed) > 0 || isMarked(at, part); !r.gapped {
 		return
 	}
-	for _, e := range d.earlier.(Drafter).Draft(r.Piece, r.Data) {
-		if r.salvaged == nil {
-			r.salvaged = map[int][]byte{}
-		}
-		for at, end := e.At, e.At+e.Size; at < end; {
-			from := at
-			for ; at < end && r.salvaged[at] == nil; at += d.job.ChunkSize {
-				r.salvaged[at] = r.Data[at:min(at+d.job.ChunkSize, end)]
+	paid := map[int][]byte{}
+	for offset, run := range partRuns(at, part) {
+		for e := range d.job.Layout.ExtentsIn(r.Piece, offset, offset+len(run)) {
+			for chunk := range slices.Chunk(run[e.At-offset:][:e.Size], d.job.ChunkSize) {
+				paid[e.At], e.At = chunk, e.At+len(chunk)
 			}
-			if at > from {
-				r.drafted = slices.AppendSeq(r.drafted, d.job.Layout.ExtentsIn(r.Piece, from, min(at, end)))
-			}
-			at += d.job.ChunkSize
 		}
 	}
+	var gaps []dataset.Extent
+	r.part = asRuns(at, nil)
+	for c := range d.job.Layout.ChunksOf(r.Piece) {
+		for len(guessed) > 0 && guessed[0].At+guessed[0].Size <= c.At {
+			guessed = guessed[1:]
+		}
+		switch {
+		case len(r.salvaged[c.At]) == c.Size:
+			copy(c.Of(r.Data), r.salvaged[c.At])
+		case len(paid[c.At]) == c.Size:
+			copy(c.Of(r.Data), paid[c.At])
+			r.part = appendRun(r.part, c.At, paid[c.At])
+		case len(guessed) > 0 && guessed[0].At <= c.At:
+			r.drafted = appendChunk(r.drafted, c)
+		default:
+			gaps = appendChunk(gaps, c)
+		}
+	}
+	r.extents = make([]filling, len(gaps))
+	for i, gap := range gaps {
+		r.extents[i].Extent = gap
+	}
+}
+
+// appendChunk adds a chunk to the last of some extents, if it continues that one.
+func appendChunk(extents []dataset.Extent, c dataset.Extent) []dataset.Extent {
+	if n := len(extents) - 1; n >= 0 && extents[n].File == c.File && extents[n].At+extents[n].Size == c.At {
+		extents[n].Size, extents[n].Chunks = extents[n].Size+c.Size, extents[n].Chunks+1
+		return extents
+	}
+	return append(extents, c)
 }
 
 // drafted returns the chunks of a piece's Reading that were guessed, as one of Guesses' ranks, or none.

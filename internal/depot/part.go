@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -12,6 +13,24 @@ import (
 //
 // The part of a piece of one file is simply its beginning. The files of a pack arrive side by side, so its part is
 // a series of runs. Each has its offset in the piece and its length, in 4 bytes each, and then whole chunks of one file.
+// The gaps of a drafted piece also arrive side by side. Its part has such runs too, after a mark if it is no pack.
+
+// runsMark ends with the number of the piece's first chunk, so that no data begins with it by accident.
+func runsMark(at dataset.Piece) []byte {
+	return binary.BigEndian.AppendUint64([]byte("\xf3\x1d\x8cmete gaps\x00\x9b\x47\xe2"), uint64(at.FirstChunk))
+}
+
+func isMarked(at dataset.Piece, part []byte) bool {
+	return !at.Pack && len(part) > 0 && bytes.HasPrefix(part, runsMark(at))
+}
+
+// asRuns returns a part in the form to which runs can be appended.
+func asRuns(at dataset.Piece, part []byte) []byte {
+	if at.Pack || isMarked(at, part) {
+		return part
+	}
+	return appendRun(runsMark(at), 0, part)
+}
 
 func appendRun(part []byte, offset int, data []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(part, uint64(offset)<<32|uint64(len(data))), data...)
@@ -20,12 +39,16 @@ func appendRun(part []byte, offset int, data []byte) []byte {
 // partRuns yields the bytes in a piece's part, with their offsets in the piece.
 func partRuns(at dataset.Piece, part []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		if !at.Pack && len(part) > 0 {
+		rest := part
+		if isMarked(at, part) {
+			rest = part[len(runsMark(at)):]
+		} else if !at.Pack && len(part) > 0 {
 			yield(0, part)
+			return
 		}
-		for rest := part; at.Pack && len(rest) > store.PartRunHead; {
+		for len(rest) > store.PartRunHead {
 			offset, size := int(binary.BigEndian.Uint32(rest)), int(binary.BigEndian.Uint32(rest[4:]))
-			if rest = rest[store.PartRunHead:]; size > len(rest) || offset+size > at.Size || !yield(offset, rest[:size]) {
+			if rest = rest[store.PartRunHead:]; size > len(rest) || offset+size > at.Size || size > 0 && !yield(offset, rest[:size]) {
 				return
 			}
 			rest = rest[size:]

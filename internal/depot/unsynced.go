@@ -18,6 +18,7 @@ import (
 const (
 	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
 	partEntry  = 'b' // an offset in 4 bytes, and the bytes that have arrived from there
+	gapEntry   = 'g' // the same for a gap in a draft
 	chunkEntry = 'c' // the same for a spot check
 )
 
@@ -41,7 +42,7 @@ func (d *Depot) LogPart(r *Reading) {
 	defer d.flushFacts()
 	for i := range r.extents {
 		e := &r.extents[i]
-		d.logBytes(partEntry, r.Piece, e.At, e.Of(r.Data)[:e.arrived.Load()])
+		d.logBytes(r.entryKind(), r.Piece, e.At, e.Of(r.Data)[:e.arrived.Load()])
 	}
 }
 
@@ -64,7 +65,7 @@ func (d *Depot) logArrived(piece int) {
 			e := &r.extents[i]
 			if from, to := e.logged, int(e.arrived.Load()); to > from {
 				data := slices.Clone(e.Of(r.Data)[from:to])
-				e.logged, writes = to, append(writes, func() { d.logBytes(partEntry, piece, e.At+from, data) })
+				e.logged, writes = to, append(writes, func() { d.logBytes(r.entryKind(), piece, e.At+from, data) })
 			}
 		}
 	}
@@ -73,6 +74,13 @@ func (d *Depot) logArrived(piece int) {
 		write()
 	}
 	d.flushFacts()
+}
+
+func (r *Reading) entryKind() byte {
+	if r.gapped {
+		return gapEntry
+	}
+	return partEntry
 }
 
 func (d *Depot) logBytes(kind byte, piece, offset int, data []byte) {
@@ -98,8 +106,8 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 		for e := range d.job.Layout.ExtentsIn(j.Piece, offset, end) {
 			d.chunks[e.FirstChunk] = data
 		}
-	case kind == partEntry && at.Pack:
-		d.parts[j.Piece] = appendRun(part, offset, data)
+	case kind == gapEntry || kind == partEntry && (at.Pack || isMarked(at, part)):
+		d.parts[j.Piece] = appendRun(asRuns(at, part), offset, data)
 	case kind == partEntry && offset <= len(part) && end > len(part):
 		d.parts[j.Piece] = append(part[:offset], data...)
 	}

@@ -268,7 +268,11 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) {
 	d.mu.Unlock()
 	for i := range r.extents {
 		e := &r.extents[i]
-		d.witnessServed(r, e, 0, e.Size, data, roots[i], false, e.twice)
+		var root dataset.Hash
+		if !r.gapped {
+			root = roots[i]
+		}
+		d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)
 	}
 	if d.job.Rule == job.Direct && w.common.Seal != 0 { // which holds each read to its table
 		d.testify(r.Piece, facts.Sealed, w.log.Now(), func(nth int) dataset.Hash { return roots[nth] })

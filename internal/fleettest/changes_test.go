@@ -327,11 +327,12 @@ func TestADamagedHistoryCostsOnlyReads(t *testing.T) {
 	})
 }
 
-// A peer is stopped when it has one gap of each piece that it is reading, and waits for the next.
+// A peer is stopped when it has the second gap of a piece, and waits for the first. Its hints may be wrong, and may be gone by the next run.
 func TestGapsThatWereSavedAreNotBoughtAgain(t *testing.T) {
 	t.Parallel()
-	for _, right := range []bool{true, false} {
-		t.Run(fmt.Sprint("right hints: ", right), func(t *testing.T) {
+	for _, hints := range []string{"right", "wrong", "wrong, and then gone"} {
+		t.Run(hints, func(t *testing.T) {
+			right := hints == "right"
 			runEditor(t, 1, "given", func(e *editor) {
 				alone := []string{"--beta", "0"}
 				e.release()
@@ -349,7 +350,7 @@ func TestGapsThatWereSavedAreNotBoughtAgain(t *testing.T) {
 				held := make(chan struct{}, editedChunks)
 				e.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
 					var from int
-					if fmt.Sscanf(r.Header.Get("Range"), "bytes=%d", &from); !strings.HasSuffix(r.URL.Path, "/big") || from/ChunkSize%20 != 15 {
+					if fmt.Sscanf(r.Header.Get("Range"), "bytes=%d", &from); !strings.HasSuffix(r.URL.Path, "/big") || from/ChunkSize%20 != 5 {
 						vault.ServeHTTP(w, r)
 						return
 					}
@@ -358,9 +359,13 @@ func TestGapsThatWereSavedAreNotBoughtAgain(t *testing.T) {
 				})
 				e.get(e.Peers[0], alone...)
 				<-held
+				Until(func() bool { e.mu.Lock(); defer e.mu.Unlock(); return len(e.paid) > 0 })
 				e.Peers[0].Stop()
 				if e.Vault.Intercept(nil); len(e.paid) == 0 {
 					e.Fatal("no gap was bought before the stop")
+				}
+				if strings.HasSuffix(hints, "gone") {
+					e.Must(os.Remove(filepath.Join(e.Peers[0].Out, "big")))
 				}
 				data, _ := e.sync(e.Peers, alone...)
 				e.expect("reads of one chunk", slices.Max(slices.Collect(maps.Values(e.paid))), 1)

@@ -5,7 +5,7 @@ var inChanges = []mutant{
 	{"a patched listing goes unchecked", "seal/history.go", "plain != nil && bytes.Equal(sum[:], t.index.Unzipped)", "plain != nil && !bytes.Equal(sum[:], nil)",
 		"seal.TestAPatchThatGivesAnotherListingIsNotBelieved", "the patch was believed"},
 	{"a wrong draft is not read again", "depot/drafts.go", "r != nil && len(r.drafted) > 0", "r != nil && false",
-		"fleettest.TestWrongRunsCostNoMoreThanNone", "reads of one chunk by one peer: got 2"},
+		"fleettest.TestWrongRunsCostNoMoreThanNone", "does not match the seal"},
 	{"a wrong run makes a piece lost", "protocol/verify/disk.go", "s.lost.Put(i, !s.sought.Has(i))", "s.lost.Add(i)",
 		"fleettest.TestWrongRunsCostNoMoreThanNone", "chunks read: got"},
 	{"a missed night's runs are not followed", "seal/history.go", "m = all.Through(m)", "m = all",
