@@ -136,6 +136,16 @@ func TestSealingTheSameReleaseAgainChangesNothing(t *testing.T) {
 	}
 }
 
+func TestASealThatTakesHashesFromTheLastIsTheSameAsOneThatReadsEveryFile(t *testing.T) {
+	t.Parallel()
+	first := firstNight(t, true)
+	reused := first.next(t)
+	first.last.Unchanged = func(Entry, Entry) bool { return false }
+	if !bytes.Equal(reused.seal, first.next(t).seal) {
+		t.Error("the seals differ")
+	}
+}
+
 func TestAFileKeepsItsFingerprintsWhileItIsNotRead(t *testing.T) {
 	t.Parallel()
 	for _, tracked := range []bool{true, false} { // a seal of an earlier release is like one that is not tracked
