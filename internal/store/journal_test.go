@@ -36,7 +36,7 @@ func FuzzEntries(f *testing.F) {
 		}
 		first, second = asFirstWritten(first), asFirstWritten(second)
 		for piece, p := range ps.live {
-			if piece >= layout.Pieces() || len(p.data) > layout.Piece(piece).Size {
+			if piece >= layout.Pieces() || len(p.data) > layout.Piece(piece).Size+PartRunHead*layout.Piece(piece).Chunks {
 				t.Fatalf("a part of %d bytes for piece %d", len(p.data), piece)
 			}
 		}
