@@ -29,6 +29,8 @@ Three agents, each on a throttled disk of its own, with 300 MB and a seal: 1% ov
 - **The index of a base cost more than the change.** It made 4,186 small reads to find that 19 new pieces were nowhere in the old file. It is now skipped where a later piece has stayed.
 - **A twin that was dropped when a release interrupted it** made that night as slow as before. It now keeps its finished files, and is completed later.
 - **A power cut could give a twin its name back** after a job had written to it, since only one side of the rename was synced. The crash test found that. The read-back would have caught the bytes.
+- **Equal roots were taken for equal bytes under the crash rule,** whose hash can be made to collide. A release with such a change gave wrong copies at the peers that did not read it.
+  The peer that reads a piece now compares its bytes, and only its word that the piece is unmoved spares the others a read.
 - **Comparing a piece with the stage read it a second time.** A piece from a peer was made from the old file, so it is compared with that, in the page cache.
 
 **An honest peer signed old bytes, and the twin was not the cause.** One run of `TestAPublisherWhoKeepsMtimes` on a loaded machine ended with a conviction. A file had kept its ETag and got a new hash.

@@ -119,18 +119,28 @@ func (d *Depot) differing(e step.Store, roots []dataset.Hash) (ranges []store.Ra
 	d.mu.Lock()
 	confirmed, paid := d.confirmed[e.Index], d.active[e.Index] != nil
 	d.mu.Unlock()
-	switch at := d.job.Layout.Piece(e.Index); {
+	at := d.job.Layout.Piece(e.Index)
+	switch {
 	case claims != nil && confirmed:
 		return d.rangesBeside(e.Index, func(nth int) bool { return claims[nth] == roots[nth] })
-	case claims == nil || at.Pack || paid:
+	case claims == nil || at.Pack:
 		return nil
+	case paid:
+		ranges = d.DifferInPlace(e.Index, e.Data)
 	default:
-		if ranges = d.DifferFromLast(e.Index, e.Data); ranges == nil {
-			return []store.Range{{From: 0, To: at.Size}}
+		if ranges = d.DifferFromLast(e.Index, e.Data); ranges != nil {
+			d.assume(e.Held)
 		}
-		d.assume(e.Held)
-		return ranges
 	}
+	if ranges == nil {
+		ranges = []store.Range{{From: 0, To: at.Size}}
+	}
+	if len(ranges) > 0 { // whatever the roots say, since those of the crash rule can be made to agree
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.inPlace, e.Index)
+	}
+	return ranges
 }
 
 // PassUnread follows a pass that has found every piece right. It reports whether the next Sync has any more to call saved.

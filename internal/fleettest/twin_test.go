@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"mete/internal/state"
 )
 
@@ -180,4 +182,21 @@ func skipIfFull(f *Fleet) {
 	if f.Must(syscall.Statfs(f.Dir, &disk)); disk.Bavail < disk.Blocks/7 {
 		f.Skip("no twin is built on a disk this full")
 	}
+}
+
+// The crash rule's hash is not cryptographic, so a publisher's two versions of a piece can have one root.
+func TestAChangeThatKeepsItsPiecesRootReachesEveryPeer(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		skipIfFull(f)
+		n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(1, 1)), sums: map[string]string{}, flags: []string{"--every", "1h", "--settle", "0s", "--hard-links=false"}}
+		n.large = n.random(500_000)
+		copy(n.large, "\xb8\xfe\x6c\x39\x10") // these words equal XXH3's key, so their neighbours are only added up
+		copy(n.large[64:], "\x7c\x01\x81\x2c\x10")
+		n.release()
+		before := xxh3.Hash128(n.large[:ChunkSize])
+		if n.large[4], n.large[68] = 0x11, 0x0f; xxh3.Hash128(n.large[:ChunkSize]) != before {
+			f.Fatal("the two versions do not collide")
+		}
+		n.release()
+	})
 }

@@ -62,7 +62,19 @@ func (s *Store) DifferFromLast(piece int, data []byte) []Range {
 		defer f.Close()
 		f.Advise(disk.NoReadAhead, 0, 0)
 		return lookThroughCache(f, offset, size, use)
-	}, &s.lastMisses[at.File%len(s.lastMisses)], data, at.Offset)
+	}, &s.misses[at.File%len(s.misses)], data, at.Offset)
+}
+
+// DifferInPlace is DifferFromLast for what lies in the piece's own place.
+func (s *Store) DifferInPlace(piece int, data []byte) []Range {
+	at := s.layout.Piece(piece)
+	h, err := s.files.acquire(at.File, false)
+	if err != nil || !s.files.each[at.File].cloned.Load() {
+		s.files.release(h)
+		return nil
+	}
+	defer s.files.release(h)
+	return differing(s.lookIn(h), &s.misses[at.File%len(s.misses)], data, at.Offset)
 }
 
 func lookThroughCache(f disk.File, offset int64, size int, use func([]byte)) bool {

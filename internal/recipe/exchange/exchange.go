@@ -254,7 +254,8 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		unread, copied, err = x.decodePack(d, m.Index, m.Data)
 	} else if b = x.bases.acquire(m.Index); b == nil {
 		return false
-	} else if unread = x.unmoved(m.Index, m.Check); unread == nil {
+	} else if unread = x.unmoved(m.Index, m.Check); unread == nil || !d.IsUnmoved(m.Data, at.Offset, at.Size) { // the sender has compared the bytes
+		unread = nil
 		copied, err = d.Decode(d.piece, m.Data, b)
 	}
 	if b != nil {
