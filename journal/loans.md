@@ -28,8 +28,12 @@ read-back, in two runs. a45b5564 has no releases, and the build before this one 
 | The small files, by loans | 1.9, 2.1 |
 | The large file under `--download-limit 100MB`, whose floor is 6.3 s (one run) | 6.5 |
 
+With three members and sixteen followers that all start together, on links of 10 MB/s and a busy machine, a part of 53 MB took 10.1 to 11.5 s in four runs. The whole 63 MB took the swarm 9.7 and 12.3 s.
+A later release with an insertion in a large file and 50 new small files moved 342 to 582 kB to a follower that borrowed, and 103 kB to one in the swarm.
+
 **What failed.**
 
+- One such run took 42 s, and we guessed that the followers had met only each other. A mend for that changed nothing, and was taken out. The audit had been running on the same cores.
 - The first window was never under 256 kB. On a slow link one lender was then asked for everything, the idle ones asked for it all again, and a loan took over 1.5 floors. The window now starts at two pieces.
   A loan whose queue had run dry then still asked for what others were waiting for, though new pieces were left, and took 1.1 to 1.7 floors at 10 kB/s. With new pieces first it took 0.99 in each of 20 runs, as the limit allows a first burst.
 - With no roster, three nodes that wanted the same part met each other first, took the seats of their own job, and bought the part from the vault. A node that a loan has fed in the last five seconds now reads nothing on advice.

@@ -195,3 +195,19 @@ func TestAFollowerThatNamesNoDatasetBorrowsFromTheRightOne(t *testing.T) {
 		r.expectNoData()
 	})
 }
+
+// Followers with the same part share a job, and are more than the one member lends to at once.
+func TestACrowdOfFollowersWithOnePartIsServedPromptly(t *testing.T) {
+	runReleases(t, 1, nil, func(r releaser) {
+		crowd := r.Followers(12)
+		crowd.Agent(append(r.flags, "--include", "/large")...)
+		r.reach("A", crowd...)
+		for _, name := range []string{"B", "C"} {
+			r.publish(name, name)
+			began := time.Now()
+			if r.reach(name, crowd...); time.Since(began) > 10*time.Second {
+				r.Errorf("the crowd took %v to get %s", time.Since(began), name)
+			}
+		}
+	})
+}

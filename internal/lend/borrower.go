@@ -51,24 +51,20 @@ type Borrower struct {
 	Address  string // at which others can call this node, as in mesh.StatedAddress; it may be empty
 
 	pieces, bytes atomic.Int64 // that loans have brought
+	found         atomic.Bool
 
 	mu       sync.Mutex
 	calls    map[mesh.Target]*loan // nil until the lender has granted it
 	asked    map[int]int           // by piece, how many loans wait for it
 	referred []mesh.Target         // that have yet to be called, newest last
 	gap      time.Duration
-	granted  bool // some loan has been
 }
 
 // Bytes is how many the loans have brought.
 func (b *Borrower) Bytes() int64 { return b.bytes.Load() }
 
-// Granted reports whether any node has agreed to lend.
-func (b *Borrower) Granted() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.granted
-}
+// FoundLender reports whether any node has said that it has the release, even if it was too busy to lend.
+func (b *Borrower) FoundLender() bool { return b.found.Load() }
 
 func (b *Borrower) loans() (loans []*loan) {
 	b.mu.Lock()
@@ -221,7 +217,7 @@ func (b *Borrower) begin(l *loan) bool {
 	full := len(b.loans()) >= mostLoans
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.granted = true; !full {
+	if !full {
 		b.calls[l.lender] = l
 	}
 	return !full

@@ -125,6 +125,9 @@ func (l *loan) hear(in *bufio.Reader) error {
 			return err
 		}
 	}
+	if verdict(head[0]) != lacking {
+		l.found.Store(true)
+	}
 	if l.refer(others); verdict(head[0]) == granted {
 		return nil
 	}

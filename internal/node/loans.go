@@ -61,7 +61,7 @@ func (l *loans) run() {
 }
 
 // active reports whether this node has lent or borrowed.
-func (l *loans) active() bool { return l.lender.HasLent() || l.borrower.Granted() }
+func (l *loans) active() bool { return l.lender.HasLent() || l.borrower.FoundLender() }
 
 func (l *loans) Job() *job.Job { return l.job }
 
