@@ -25,3 +25,14 @@ A repeat is paid from the peer's credit, by `budget.Repeat`. An allowance on top
 The first idea was to wake a peer when a neighbour's request gets through. But in a brown-out most peers are still listing, and have no neighbours yet.
 So each process keeps one scout whose gap grows with the outage, and every answer wakes one more request. Waking all of them would hammer a vault that
 allows only a few requests at once. The bound on requests also recovers faster: after 32 answers in a row it rises by one for each, and not by an eighth.
+
+## Requests that read no chunk
+
+A node also makes a few requests before its job, and one of them that hung held it up for 30 s. Those now follow the same rule, with one early repeat each, since a
+large folder may always be slow to list. On a night with few changes a peer may have only one read, and so nothing to compare it with. The first request is therefore
+repeated after a second on suspicion, once.
+
+`TestOneSilentConnectionRetiresAllThatWereKept` expected its first request to fail after 30 s. That request is now repeated and succeeds, so the test has both cases,
+and also requires the next request to be prompt.
+Two other tests held a request up on purpose. `TestWhatIsListedButNeverServedIsAnError` now holds it for 0.1 s, not 1 s, so that its refusal is still seen.
+`TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore` holds the repeat too, and gives it the same old page.

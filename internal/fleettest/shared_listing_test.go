@@ -158,12 +158,20 @@ func TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore(t *testing.
 		// The lister's next walk is held up, once it has seen the old d31.
 		seen, resume := make(chan struct{}), make(chan struct{})
 		var once sync.Once
+		old := httptest.NewRecorder()
 		m.intercept(func(reader string, w http.ResponseWriter, r *http.Request, vault http.Handler) bool {
 			if !strings.HasSuffix(r.URL.Path, "/d31/") || reader != lister.Name {
 				return false
 			}
-			vault.ServeHTTP(w, r)
-			once.Do(func() { close(seen); <-resume })
+			select {
+			case <-resume:
+				return false
+			default:
+			}
+			once.Do(func() { vault.ServeHTTP(old, r); close(seen) })
+			<-resume // a repeat of the slow request gets the old page too
+			maps.Copy(w.Header(), old.Header())
+			w.Write(old.Body.Bytes())
 			return true
 		})
 		markNew(f)

@@ -131,7 +131,7 @@ var errUnsized = errors.New("the vault gave no length for a long range; asking f
 // ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due.
 // The caller then reads whatever it still wants with ReadRanges.
 func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64, n int, next func() ([]byte, func(n int))) error {
-	ctx, wanted = r.meterProbes(ctx), r.limiter.In(wanted)
+	ctx = r.meterProbes(ctx)
 	if err := r.prepare(wanted, f); err != nil {
 		return err
 	}

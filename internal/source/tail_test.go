@@ -13,6 +13,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/faketime"
 	"mete/internal/source"
+	"mete/internal/source/rest"
 	. "mete/internal/source/sourcetest"
 	"mete/internal/vault"
 )
@@ -62,6 +63,8 @@ func TestTheVaultsTailIsHidden(t *testing.T) {
 		"the last hangs":        {treat: func(n int, _ time.Duration) treatment { return when(n == pieces, hang) }, most: calm + second/2, extra: 1},
 		"and so does its twin":  {treat: func(n int, _ time.Duration) treatment { return when(n == pieces || n == pieces+1, hang) }, most: calm + second, extra: 2},
 		"all that are out hang": {treat: func(n int, _ time.Duration) treatment { return when(n > 100 && n <= 100+atOnce, hang) }, most: calm + second/2, extra: atOnce},
+		"the first hang":        {treat: func(n int, _ time.Duration) treatment { return when(n <= atOnce, hang) }, most: calm + 3*second/2, extra: atOnce},
+		"all are slow":          {treat: func(int, time.Duration) treatment { return treatment{wait: 3 * second} }, most: (3*pieces/atOnce+1)*second + calm, extra: 1},
 		"one drips":             {treat: func(n int, _ time.Duration) treatment { return when(n == 100, treatment{perChunk: second / 5}) }, most: calm + second, extra: 1},
 		"no credit is left":     {treat: func(n int, _ time.Duration) treatment { return when(n == 7, hang) }, noCredit: true, least: hang.wait, most: hang.wait + calm},
 		"a throttle sets in":    {treat: func(n int, _ time.Duration) treatment { return when(n > 100, treatment{perChunk: second / 5}) }, most: time.Minute},
@@ -120,6 +123,41 @@ func TestTheVaultsTailIsHidden(t *testing.T) {
 					t.Errorf("%d chunks were billed, %d counted and %d allowed", billed, books.Load(), most)
 				}
 			})
+		})
+	}
+}
+
+func TestASlowRequestThatReadsNoChunkIsRepeatedOnce(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		slow     func(nth int) bool
+		most     time.Duration
+		requests int64
+	}{
+		"none":         {func(int) bool { return false }, time.Second, 20},
+		"the first":    {func(n int) bool { return n == 1 }, 2 * time.Second, 21},
+		"a later one":  {func(n int) bool { return n == 10 }, time.Second, 21},
+		"its twin too": {func(n int) bool { return n == 10 || n == 11 }, 11 * time.Second, 21},
+		"all":          {func(int) bool { return true }, 202 * time.Second, 21},
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			var requests atomic.Int64
+			client := rest.PatientClient{Client: &http.Client{Transport: MemoryTransport(func(_ http.ResponseWriter, r *http.Request) {
+				if backoff.Sleep(r.Context(), 10*time.Millisecond); c.slow(int(requests.Add(1))) {
+					backoff.Sleep(r.Context(), 10*time.Second)
+				}
+			})}}
+			began := time.Now()
+			for range 20 {
+				request, err := http.NewRequest(http.MethodHead, "http://vault/file", nil)
+				Must(t, err)
+				answer, err := client.Do(request)
+				Must(t, err)
+				answer.Body.Close()
+			}
+			if took := time.Since(began); took > c.most || requests.Load() != c.requests {
+				t.Errorf("%s: %d requests took %v", name, requests.Load(), took)
+			}
 		})
 	}
 }

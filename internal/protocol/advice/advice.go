@@ -231,7 +231,7 @@ func (a *Advisor) PieceRead(i int) {
 		a.Gossip.Claim(i)
 	}
 	// One reader sends a piece to the other regions: the first that seems alive, or one with news.
-	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil && a.local == nil || a.Leads(i) {
+	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil && (a.local == nil || a.adopted.Has(i)) || a.Leads(i) {
 		a.Swarm.Export(i)
 	}
 	a.read()
@@ -261,7 +261,7 @@ func (a *Advisor) judge(i int) {
 	// Only a settled copy is worth giving up a read for, and only a slow read.
 	began, reading := a.began[i]
 	settled := v.Sure(i) || !v.Provisional(i)
-	a.pullable.Put(i, (!reading || settled && a.now-began > slowRead) && (settled || a.claimedInTurn(i, nil)))
+	a.pullable.Put(i, (!reading || settled && (a.now-began > slowRead || a.shed.Has(i))) && (settled || a.claimedInTurn(i, nil)))
 	a.stale = a.stale || v.Lost(i) || v.Unfound(i) || v.Held().Has(i)
 }
 

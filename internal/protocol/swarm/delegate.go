@@ -134,7 +134,7 @@ func (s *Swarm) giveUpUnsent(count int) (pieces []int) {
 // mayHelp reports whether a neighbour may be handed reads now. Liars choose whom they dial, but not who dials them.
 func (s *Swarm) mayHelp(l *link) bool {
 	c := &s.contacts[l.peer]
-	return l.briefed && !l.open && !l.finished && l.due > 0 && s.now >= c.delegated && s.now-l.heard < 5*beatEvery/2 && !s.advice.Suspect(l.peer) &&
+	return l.briefed && !l.open && !l.finished && !s.shuns(l) && l.due > 0 && s.now >= c.delegated && s.now-l.heard < 5*beatEvery/2 && !s.advice.Suspect(l.peer) &&
 		(!s.job.Declaration.Byzantine || c.out != nil && s.reliable(c.out) && c.given > 0)
 }
 

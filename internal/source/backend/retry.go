@@ -122,7 +122,7 @@ func Pause(ctx context.Context, onRetry func(error, time.Duration), err error, e
 // A vault that answers 429 has announced a limit, which only time will lift.
 func turnedAway(err error) bool {
 	if r, ok := errors.AsType[*Refusal](err); ok {
-		return r.Status >= http.StatusInternalServerError && r.RetryAfter == 0 && !r.Throttled
+		return r.Status >= http.StatusInternalServerError && r.RetryAfter == 0
 	}
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "dial"

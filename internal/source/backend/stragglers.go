@@ -14,7 +14,9 @@ const (
 	farSlower = 8
 	// leastLateness is how long a request may always wait for its first byte. It outlasts one lost packet.
 	leastLateness = 250 * time.Millisecond
-	// answeredLeeway multiplies that for an answer that has begun, since the vault has billed it.
+	// firstLateness stands in for it while there is no other request to go by.
+	firstLateness = time.Second
+	// answeredLeeway multiplies leastLateness for an answer that has begun, since the vault has billed it.
 	answeredLeeway = 4
 	// The first firstRepeats stragglers may be given up, and then one for every requestsPerRepeat requests that have ended well.
 	firstRepeats, requestsPerRepeat = 4, 16
@@ -60,7 +62,7 @@ func (t timing) toReceive(bytes int64) time.Duration {
 	if bytes == 0 {
 		return t.wait
 	}
-	return time.Duration(float64(t.took) * max(float64(bytes)/float64(t.bytes), 1))
+	return time.Duration(float64(t.took) * max(float64(bytes)/float64(max(t.bytes, 1)), 1))
 }
 
 // A Timed is a request that Stragglers is watching.
@@ -108,7 +110,7 @@ func (s *Stragglers) End(t *Timed, wait time.Duration, err error) {
 	case err == nil:
 		s.doublings = max(s.doublings-1, 0)
 	}
-	if err == nil && t.bytes > 0 {
+	if err == nil {
 		s.recent[s.ended%len(s.recent)] = t.timing
 		s.ended++
 	}
@@ -149,8 +151,10 @@ func (s *Stragglers) find() map[*Timed]error {
 		}
 	}
 	recent := s.recent[:min(s.ended, len(s.recent))]
-	if len(recent) == 0 || time.Now().Before(s.busyUntil) {
+	if time.Now().Before(s.busyUntil) {
 		return nil
+	} else if len(recent) == 0 {
+		return s.findFirst()
 	}
 	latest := slices.MaxFunc(recent, func(a, b timing) int { return a.began.Compare(b.began) })
 	found := map[*Timed]error{}
@@ -169,6 +173,23 @@ func (s *Stragglers) find() map[*Timed]error {
 		s.repeated++
 	}
 	return found
+}
+
+// findFirst is find before any request has ended. There may be no other, as on a night with few changes, so one is given up on suspicion.
+func (s *Stragglers) findFirst() map[*Timed]error {
+	for t := range s.out {
+		if t.bytes > 0 {
+			return nil
+		}
+	}
+	for t := range s.out {
+		if s.repeated == 0 && t.age > firstLateness {
+			delete(s.out, t)
+			s.repeated++
+			return map[*Timed]error{t: ErrStraggler}
+		}
+	}
+	return nil
 }
 
 // straggles reports whether a request is far behind both the latest one and three quarters of the recent ones.

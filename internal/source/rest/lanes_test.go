@@ -108,28 +108,34 @@ func TestConfirmationsKeepTheirConnectionAndTakeNoStaleAnswer(t *testing.T) {
 
 func TestOneSilentConnectionRetiresAllThatWereKept(t *testing.T) {
 	t.Parallel()
-	faketime.Test(t, func(t *testing.T) {
-		server := &pipeServer{answer: func(r *http.Request, _ [][]byte) []byte {
-			time.Sleep(time.Second)
-			return answerWith(r, `"`+r.URL.Path+`"`)
-		}}
-		client := &PatientClient{Client: &http.Client{Transport: server.transport(t)}}
-		head := func(name string) error {
-			r, _ := http.NewRequestWithContext(t.Context(), http.MethodHead, "http://vault/"+name, nil)
-			resp, err := client.Do(r)
-			if err == nil {
-				resp.Body.Close()
+	for _, mayRepeat := range []bool{true, false} {
+		faketime.Test(t, func(t *testing.T) {
+			server := &pipeServer{answer: func(r *http.Request, _ [][]byte) []byte {
+				time.Sleep(time.Second)
+				return answerWith(r, `"`+r.URL.Path+`"`)
+			}}
+			client := &PatientClient{Client: &http.Client{Transport: server.transport(t)}}
+			head := func(name string) error {
+				r, _ := http.NewRequestWithContext(t.Context(), http.MethodHead, "http://vault/"+name, nil)
+				if !mayRepeat && name == "a" {
+					r.Header.Set("Range", "bytes=0-0")
+				}
+				resp, err := client.Do(r)
+				if err == nil {
+					resp.Body.Close()
+				}
+				return err
 			}
-			return err
-		}
-		for n := range 8 {
-			go head(fmt.Sprint(n))
-		}
-		time.Sleep(2 * time.Second)
-		synctest.Wait()
-		server.forgotten.Store(server.connections.Load())
-		if first, second := head("a"), head("b"); !errors.Is(first, backend.ErrSilent) || second != nil {
-			t.Errorf("the first request gave %v, and the second %v", first, second)
-		}
-	})
+			for n := range 8 {
+				go head(fmt.Sprint(n))
+			}
+			time.Sleep(2 * time.Second)
+			synctest.Wait()
+			server.forgotten.Store(server.connections.Load())
+			first, began := head("a"), time.Now()
+			if second := head("b"); mayRepeat && first != nil || !mayRepeat && !errors.Is(first, backend.ErrSilent) || second != nil || time.Since(began) > time.Second {
+				t.Errorf("the first request gave %v, and the second %v after %v", first, second, time.Since(began))
+			}
+		})
+	}
 }

@@ -21,15 +21,26 @@ const FirstPatience = 30 * time.Second
 
 // A PatientClient gives up on a request only when it has gone silent, and allows the same
 // request twice as long the next time. So no vault is too slow, and no listing too long.
+// A request whose answer is far slower to begin than usual is first made once more, at once.
 // It is not for reads of chunks, whose caller watches them.
 type PatientClient struct {
 	Client     Doer
 	longestGap atomic.Int64 // the longest silence that ended in an answer
-	allowed    sync.Map     // a time.Duration for each request that was given up, until it is answered
+	stragglers backend.Stragglers
+	allowed    sync.Map // a time.Duration for each request that was given up, until it is answered
 }
 
 func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 	NoCache(req.Header) // any request but a read is about which version there is now
+	resp, err := p.send(req, false)
+	if errors.Is(err, backend.ErrStraggler) {
+		return p.send(req, true)
+	}
+	return resp, err
+}
+
+// send makes one attempt. repeat says that the first was a straggler.
+func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, error) {
 	name, limit := req.Method+" "+WithoutCacheBuster(req.URL).String(), max(FirstPatience, 3*time.Duration(p.longestGap.Load()))
 	if allowed, ok := p.allowed.Load(name); ok {
 		limit = max(limit, allowed.(time.Duration))
@@ -45,8 +56,28 @@ func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 		}
 		cancel(nil)
 	}
+	// A large folder may always be slow to list, so there is one repeat at most. A request with a range may be billed.
+	mayRepeat := !repeat && rangeOf(req) == "" && (req.Body == nil || req.Body == http.NoBody)
+	var decided atomic.Bool // by the answer, or by giving it up
+	began, timed := time.Now(), p.stragglers.Begin(dog, repeat, func(cause error) bool {
+		if !mayRepeat || decided.Swap(true) {
+			return false
+		}
+		cancel(cause)
+		return true
+	})
 	resp, err := p.Client.Do(req.WithContext(backend.WithWatchdog(ctx, dog)))
-	if err != nil {
+	if decided.Swap(true) {
+		if err == nil {
+			resp.Body.Close()
+		}
+		err = backend.ErrStraggler
+	}
+	outcome := err
+	if err == nil && resp.StatusCode >= http.StatusBadRequest && !backend.Fatal(backend.Refused(resp)) {
+		outcome = backend.Refused(resp)
+	}
+	if p.stragglers.End(timed, time.Since(began), outcome); err != nil {
 		end()
 		return nil, err
 	}
