@@ -38,4 +38,8 @@ Always finishing the version under way would delay the newest by a whole read-ba
 With readers kept, dropping a version costs next to nothing. So an agent drops the first version that is overtaken, and finishes from the second on.
 
 The first attempt still starved. One member guessed that a reader was late, read a piece whose file had been replaced, and left for the newest version, which split the fleet.
-So such a read now waits for a peer's copy, and an agent gives up a version on which more than f members are suspect.
+So such a read now waits for a peer's copy.
+
+The second attempt gave a version up once more than f members were suspect. With four agents and a release every 3 s, two runs in eight took over 60 releases to switch.
+A brief false suspicion split the fleet, and each lone agent then held its own version for a patience, always out of step with the others. Now an agent holds a version only if k−f members
+have shown up in it. The others follow each release at once, and so meet again.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -19,12 +20,17 @@ import (
 // It does so only while that sync gains. An agent that is left alone on a version, or that can get some of it neither from
 // the vault nor from its peers, goes to the newest. That is also where the others go once they have finished.
 
-// checkFinishing is how often an agent asks whether the sync that it is finishing still deserves that.
-const checkFinishing = 250 * time.Millisecond
+const (
+	// checkFinishing is how often an agent asks whether the sync that it is finishing still deserves that.
+	checkFinishing = 250 * time.Millisecond
+	// gatherTime is how long it takes to hear of the others that are in a job. An agent that waited longer for them would fall out of step.
+	gatherTime = 2 * time.Second
+)
 
 // finishing is what the main loop knows of the sync that is under way.
 type finishing struct {
 	running atomic.Pointer[syncProgress] // nil while that sync has no node
+	begun   atomic.Pointer[time.Time]    // when the agent turned to its version
 
 	overtaken atomic.Bool // the last version was not in place when its successor came
 	holds     bool        // a newer version waits for this one
@@ -36,8 +42,8 @@ type syncProgress struct {
 	node     *node.Node
 	patience time.Duration
 	total    int64 // bytes
-	faulty   int
 	began    time.Time
+	gathered time.Time // by when the others should have shown up, as they have had the same import to make
 	done     time.Time // only the main loop uses it
 
 	mu     sync.Mutex
@@ -51,7 +57,8 @@ func (f *finishing) watch(start runner.Start, host *mesh.Host) runner.Start {
 		if cfg.Host != host {
 			return start(cfg)
 		}
-		p := &syncProgress{patience: cfg.Patience, total: cfg.Job.Layout.Bytes(), faulty: cfg.Job.Faulty, began: time.Now(), gained: time.Now()}
+		p := &syncProgress{patience: cfg.Patience, total: cfg.Job.Layout.Bytes(), began: time.Now(), gained: time.Now()}
+		p.gathered = p.began.Add(gatherTime + p.began.Sub(*cmp.Or(f.begun.Load(), &p.began)))
 		cfg.AwaitPeers = func(wanted context.Context) {
 			for f.overtaken.Load() && cfg.Job.Peers > 1 && p.gains() && backoff.Sleep(wanted, checkFinishing) == nil {
 			}
@@ -72,6 +79,7 @@ func (a *agent) finishesFirst(s *observation) bool {
 	overtakes := a.syncing != nil && a.isSuccessor(s)
 	if f.holds = overtakes && f.overtaken.Load() && (f.held || !a.isInPlace()) && a.worthFinishing(); !f.holds {
 		f.overtaken.Store(overtakes && (f.held || !a.isInPlace()))
+		f.begun.Store(new(time.Now()))
 		f.held = false
 		return false
 	}
@@ -122,5 +130,5 @@ func (p *syncProgress) gains() bool {
 	if status.HeldBytes > p.held {
 		p.held, p.gained = status.HeldBytes, now
 	}
-	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < p.patience && len(status.Suspects) <= p.faulty))
+	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < 2*p.patience && (status.Company || now.Before(p.gathered))))
 }

@@ -97,8 +97,8 @@ func TestFrequentReleasesDoNotStarveAnAgent(t *testing.T) {
 		f.Peers.Agent(thinUplinks...)
 		starved := func(p *Peer) bool { return p.Count(`"event":"switched"`) == 0 }
 		for n := 1; slices.ContainsFunc(f.Peers, starved); n++ {
-			if n > 100 {
-				f.Fatal("some agent has not switched in a hundred releases")
+			if n > 40 {
+				f.Fatal("some agent has not switched in forty releases")
 			}
 			time.Sleep(3 * time.Second)
 			release(n)
