@@ -93,10 +93,10 @@ func (a *agent) finishesFirst(s *observation) bool {
 }
 
 // isSuccessor reports whether s is simply newer data than that which is being synced. It is not if it takes that data
-// back, or comes with a change of the fleet, which may be urgent.
+// back, or comes with a change of the fleet, which may be urgent. Releases are dated to the second, so a tie counts as a rollback.
 func (a *agent) isSuccessor(s *observation) bool {
 	last := a.syncing
-	rollback := s.named.Name != "" && (s.named.Name == last.named.Name || s.named.Time.Before(last.named.Time)) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files)
+	rollback := s.named.Name != "" && !s.named.Time.After(last.named.Time) || a.versions.keeps(s.named.Release) || a.versions.latestHas(s.listing.Files)
 	return !rollback && !last.named.withheld && s.sameFleet(last)
 }
 
@@ -127,7 +127,7 @@ func (p *syncProgress) gains() bool {
 	status, now := p.node.Status(), time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if status.HeldBytes > p.held {
+	if status.HeldBytes != p.held { // it falls when a seal refutes what was taken for unchanged
 		p.held, p.gained = status.HeldBytes, now
 	}
 	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < 2*p.patience && (status.Company || now.Before(p.gathered))))

@@ -3,8 +3,11 @@ package fleettest
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -170,6 +173,36 @@ func TestRegionalCopies(t *testing.T) {
 				}
 				if took := time.Since(began); float64(bill.Total) > c.copies*chunks || local != chunks && local != 0 || c.trouble == nil && local == 0 || took.Seconds() > float64(c.seconds) {
 					f.Errorf("in %v the fleet read %d chunks, and the first region %d, of %d", took, bill.Total, local, chunks)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOvertakenReleaseIsFinishedUnlessItIsRolledBack(t *testing.T) {
+	t.Parallel()
+	for last, want := range map[string]string{"r3": "r2 r3", "r1": "r1"} {
+		t.Run(last, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				p, repository := f.Peers[0], filepath.Join(f.Dir, "repository")+"/"
+				for n, name := range []string{"r1", "r2", "r3"} {
+					time.Sleep(time.Second)
+					f.Vault.Put("f", Chunks(200, name))
+					f.Mete("publish", filepath.Join(f.Dir, DataName), repository, "--as", name).AwaitExit(0)
+					if n == 0 {
+						p.Start("agent", repository, "--release", "current", "--every", "1s", "--download-limit", "5kB")
+					}
+					p.AwaitCount(`"event":"(start|postponed)"`, n+1)
+				}
+				f.Mete("release", repository, last).AwaitExit(0)
+				var got []string
+				Until(func() bool {
+					history, _ := os.ReadFile(filepath.Join(p.Out, "history.jsonl"))
+					got = regexp.MustCompile(`\br\d\b`).FindAllString(string(history), -1)
+					return slices.Contains(got, last)
+				})
+				if strings.Join(got, " ") != want {
+					f.Errorf("it switched to %v, not %s:\n%s", got, want, p.Output())
 				}
 			})
 		})
