@@ -34,5 +34,7 @@ repeated after a second on suspicion, once.
 
 `TestOneSilentConnectionRetiresAllThatWereKept` expected its first request to fail after 30 s. That request is now repeated and succeeds, so the test has both cases,
 and also requires the next request to be prompt.
-Two other tests held a request up on purpose. `TestWhatIsListedButNeverServedIsAnError` now holds it for 0.1 s, not 1 s, so that its refusal is still seen.
-`TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore` holds the repeat too, and gives it the same old page.
+`TestAGetThatBeginsAfterAChangeIsNotGivenAListingThatBeganBefore` holds a listing up on purpose. It now holds the repeat too, and gives it the same old page.
+
+At first these requests had only the 0.25 s of a read, and a first listing could be repeated on suspicion. A busy machine then made needless repeats, and a listing that was merely
+slow was asked for twice. So they may take a second, and only a `HEAD` is repeated on suspicion.

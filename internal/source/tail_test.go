@@ -136,8 +136,8 @@ func TestASlowRequestThatReadsNoChunkIsRepeatedOnce(t *testing.T) {
 	}{
 		"none":         {func(int) bool { return false }, time.Second, 20},
 		"the first":    {func(n int) bool { return n == 1 }, 2 * time.Second, 21},
-		"a later one":  {func(n int) bool { return n == 10 }, time.Second, 21},
-		"its twin too": {func(n int) bool { return n == 10 || n == 11 }, 11 * time.Second, 21},
+		"a later one":  {func(n int) bool { return n == 10 }, 2 * time.Second, 21},
+		"its twin too": {func(n int) bool { return n == 10 || n == 11 }, 12 * time.Second, 21},
 		"all":          {func(int) bool { return true }, 202 * time.Second, 21},
 	} {
 		faketime.Test(t, func(t *testing.T) {

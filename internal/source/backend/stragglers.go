@@ -65,21 +65,29 @@ func (t timing) toReceive(bytes int64) time.Duration {
 	return time.Duration(float64(t.took) * max(float64(bytes)/float64(max(t.bytes, 1)), 1))
 }
 
+// A Request describes one that is to be watched.
+type Request struct {
+	Repeat bool          // it replaces a straggler
+	Grace  time.Duration // it may always take this long
+	// MayBeSlow says that the vault may need long for it, so that it is never given up on suspicion alone.
+	MayBeSlow bool
+}
+
 // A Timed is a request that Stragglers is watching.
 type Timed struct {
 	timing
-	dog    *Watchdog
-	repeat bool
+	dog *Watchdog
+	Request
 	giveUp func(cause error) bool
 
 	// These count ticks on which the watchdog was on duty, so that neither a pause of the process nor a slow disk is blamed on the vault.
 	age, silence time.Duration
 }
 
-// Begin starts to time the request that dog watches. repeat says that the request replaces a straggler.
+// Begin starts to time the request that dog watches.
 // If it straggles, giveUp should cancel it with the given cause, or return false if no repeat can be afforded.
-func (s *Stragglers) Begin(dog *Watchdog, repeat bool, giveUp func(cause error) bool) *Timed {
-	t := &Timed{timing: timing{began: time.Now()}, dog: dog, repeat: repeat, giveUp: giveUp}
+func (s *Stragglers) Begin(dog *Watchdog, r Request, giveUp func(cause error) bool) *Timed {
+	t := &Timed{timing: timing{began: time.Now()}, dog: dog, Request: r, giveUp: giveUp}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.out == nil {
@@ -104,7 +112,7 @@ func (s *Stragglers) End(t *Timed, wait time.Duration, err error) {
 		}
 	}
 	switch {
-	case !t.repeat:
+	case !t.Repeat:
 	case errors.Is(err, ErrStraggler) || err == nil && t.took > answeredLeeway*s.lateness() || err == nil && wait > s.lateness():
 		s.doublings = min(s.doublings+1, 6)
 	case err == nil:
@@ -183,7 +191,7 @@ func (s *Stragglers) findFirst() map[*Timed]error {
 		}
 	}
 	for t := range s.out {
-		if s.repeated == 0 && t.age > firstLateness {
+		if s.repeated == 0 && t.age > max(firstLateness, t.Grace) && !t.MayBeSlow {
 			delete(s.out, t)
 			s.repeated++
 			return map[*Timed]error{t: ErrStraggler}
@@ -194,7 +202,7 @@ func (s *Stragglers) findFirst() map[*Timed]error {
 
 // straggles reports whether a request is far behind both the latest one and three quarters of the recent ones.
 func (s *Stragglers) straggles(t *Timed, recent []timing, latest timing) bool {
-	if t.age <= s.lateness() || t.bytes > 0 && t.age <= answeredLeeway*s.lateness() || t.dog.resting.Load() {
+	if t.age <= max(s.lateness(), t.Grace) || t.bytes > 0 && t.age <= answeredLeeway*s.lateness() || t.dog.resting.Load() {
 		return false
 	}
 	behind := func(other timing) bool { return t.age > farSlower*other.toReceive(t.bytes) }

@@ -19,6 +19,9 @@ import (
 // FirstPatience is how long a request that reads no chunk may at first stay silent.
 const FirstPatience = 30 * time.Second
 
+// grace is how long such a request may take before it can count as far slower than usual. Folders differ more than ranges do.
+const grace = time.Second
+
 // A PatientClient gives up on a request only when it has gone silent, and allows the same
 // request twice as long the next time. So no vault is too slow, and no listing too long.
 // A request whose answer is far slower to begin than usual is first made once more, at once.
@@ -59,7 +62,7 @@ func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, er
 	// A large folder may always be slow to list, so there is one repeat at most. A request with a range may be billed.
 	mayRepeat := !repeat && rangeOf(req) == "" && (req.Body == nil || req.Body == http.NoBody)
 	var decided atomic.Bool // by the answer, or by giving it up
-	began, timed := time.Now(), p.stragglers.Begin(dog, repeat, func(cause error) bool {
+	began, timed := time.Now(), p.stragglers.Begin(dog, backend.Request{Repeat: repeat, Grace: grace, MayBeSlow: req.Method != http.MethodHead}, func(cause error) bool {
 		if !mayRepeat || decided.Swap(true) {
 			return false
 		}

@@ -108,7 +108,7 @@ func TestWhatIsListedButNeverServedIsAnError(t *testing.T) {
 				_, err := ListToTheEnd(t, InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
 					switch {
 					case r.URL.Path == "/"+lost && refused.Add(1) <= times:
-						time.Sleep(100 * time.Millisecond) // so that the others are answered
+						time.Sleep(time.Second) // so that the others are answered
 						w.WriteHeader(http.StatusNotFound)
 					case r.URL.Path == "/":
 						fmt.Fprintf(w, `[%s,%s,{"name":"spool","type":"directory"}]`, listed("data", 5, 1), listed("make.sh", 5, 1))
