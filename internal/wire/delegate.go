@@ -36,8 +36,9 @@ type Speeds struct {
 
 // A Speed is the bytes a second that a member can both receive and send.
 type Speed struct {
-	Peer int
-	Rate int64
+	Peer    int
+	Rate    int64
+	Limited bool // the member has found that it can go no faster
 }
 
 // MaxFaster is how many members one Heartbeat may introduce.
@@ -56,5 +57,6 @@ func (m *Speeds) code(c *coder) {
 	for n := range m.Faster {
 		c.index(&m.Faster[n].Peer)
 		number(c, &m.Faster[n].Rate, maxRate)
+		c.flag(&m.Faster[n].Limited)
 	}
 }

@@ -24,14 +24,13 @@ type tally struct {
 const (
 	shortestSample = 4 * step.TickEvery
 	longestSample  = 4 * time.Second
-	speedMemory    = 5 * time.Second
 )
 
 // Passed counts bytes that have crossed the link.
 func (g *Gauge) Passed(bytes int) { g.total += int64(bytes) }
 
-// measure brings the rates up to date. full says that traffic queues on the link, so that its rate is what it carries.
-func (g *Gauge) measure(now, elapsed time.Duration, full bool) {
+// measure brings the rates up to date. Best sinks towards Rate with the given memory.
+func (g *Gauge) measure(now, elapsed, memory time.Duration) {
 	if g.total == 0 {
 		g.samples = g.samples[:0]
 	}
@@ -45,11 +44,15 @@ func (g *Gauge) measure(now, elapsed time.Duration, full bool) {
 	if from := g.samples[0]; telling(from) {
 		g.Rate = float64(g.total-from.bytes) / (now - from.at).Seconds()
 	}
-	memory := speedMemory
-	if full {
-		memory = 2 * time.Second
-	}
 	if g.Rate > 0 {
 		g.Best = max(g.Best-(g.Best-g.Rate)*min(elapsed.Seconds()/memory.Seconds(), 1), g.Rate)
 	}
+}
+
+// speedMemory is short if traffic queues on the link, since its rate is then what it carries.
+func speedMemory(queued bool) time.Duration {
+	if queued {
+		return 2 * time.Second
+	}
+	return 5 * time.Second
 }

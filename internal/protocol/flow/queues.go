@@ -11,6 +11,8 @@ import (
 const (
 	// shortQueue is the longest wait in a node's own queues that costs nothing.
 	shortQueue = 15 * time.Millisecond
+	// fullQueue is the wait on the way in from which the downlink counts as full.
+	fullQueue = 9 * time.Millisecond
 	// leastQueue is the shortest wait that shows a link to be full.
 	leastQueue = 4 * time.Millisecond
 	// leastWindow is the narrowest that is worth its grants.
@@ -46,12 +48,14 @@ type Need struct {
 func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	q := &c.queues
 	c.measureQueues(paths)
-	longIn := q.in > tolerated(shortQueue, c.Down.Best)
-	if q.choked += elapsed; q.ownOut <= tolerated(shortQueue, c.Up.Best) || q.ownOut < q.in/2 {
+	longIn := q.in > tolerated(fullQueue, c.Down.Best)
+	if q.choked += elapsed; q.ownOut <= tolerated(shortQueue, c.Up.Best) || q.ownOut < 2*q.in {
 		q.choked = 0
 	}
-	if need.Fetching {
-		c.Down.measure(c.now, elapsed, longIn && q.choked == 0)
+	if need.Fetching && q.choked > 0 { // acknowledgements wait, so the rate in says little
+		c.Down.measure(c.now, elapsed, memory)
+	} else if need.Fetching {
+		c.Down.measure(c.now, elapsed, speedMemory(longIn))
 	}
 	if q.filling += elapsed; !longIn || c.Down.Rate < 0.75*c.Down.Best || q.choked > 0 {
 		q.filling = 0
@@ -63,15 +67,15 @@ func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	} else if q.roomy > LongQueue {
 		q.filled = 0 // that queue was a neighbour's
 	}
-	c.Up.measure(c.now, elapsed, q.choked > 0)
+	c.Up.measure(c.now, elapsed, speedMemory(q.choked > 0))
 	full := q.choked >= 3*shortestSample/4 && c.Up.Rate > 0.7*c.Up.Best
-	q.narrow = (q.narrow || full) && c.Up.Best*Gap < c.Down.Best
+	q.narrow = (q.narrow || full) && Gap*c.Up.Best < c.Down.Best
 
 	switch c.pace.Strict = q.narrow && need.Fetching; {
 	case c.pace.Strict:
 		c.steerUplink(elapsed, q.choked > 0, 0.4*max(min(c.Up.Best, c.Up.Rate), 0.7*c.Up.Best))
 	case need.Ranked:
-		c.steerUplink(elapsed, q.out > tolerated(leastQueue, c.Uplink()), c.Uplink()*0.92)
+		c.steerUplink(elapsed, q.out > tolerated(leastQueue, c.Uplink()), max(c.Up.Best, c.Uplink())*0.92)
 	default:
 		c.pace.Rate = 0
 	}
@@ -125,7 +129,9 @@ func tolerated(wait time.Duration, rate float64) time.Duration {
 }
 
 // Full reports whether the downlink has been seen to carry no more than its best rate so far. If not, that rate may only be what the neighbours gave.
-func (c *Controller) Full() bool { return c.Down.Best < 1.2*c.queues.filled }
+func (c *Controller) Full() bool {
+	return c.Down.Best < 1.2*c.queues.filled && c.queues.filled < 1.2*c.Down.Best
+}
 
 // Narrow reports whether the uplink has been full at a rate well below the downlink's.
 func (c *Controller) Narrow() bool { return c.queues.narrow }

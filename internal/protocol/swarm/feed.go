@@ -67,7 +67,7 @@ func (s *Swarm) stripeFor(p place.Place) (stripe, stripes int) {
 	if !s.isMember(s.self) {
 		return 0, 0
 	}
-	sponsors, inZone := s.sponsorsOf(p, func(peer int) bool { return !s.advice.Suspect(peer) })
+	sponsors, inZone := s.sponsorsOf(p, func(peer int) bool { return !s.advice.Suspect(peer) && !s.lame(peer) })
 	if stripe = slices.Index(sponsors, s.self); inZone || stripe < 0 {
 		return 0, 0
 	}
@@ -161,7 +161,7 @@ func (s *Swarm) restripe(l *link, pieces bitset.Set) {
 
 func (s *Swarm) hasLiveMember(p place.Place) bool {
 	for peer, at := range s.members {
-		if at.WholeZone() == p.WholeZone() && !s.advice.Suspect(peer) {
+		if at.WholeZone() == p.WholeZone() && !s.advice.Suspect(peer) && !s.lame(peer) {
 			return true
 		}
 	}

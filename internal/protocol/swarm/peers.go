@@ -18,12 +18,14 @@ const (
 	// wantedSupply is how many times over the near neighbours' uplinks should cover a member's downlink. The rings give about eight,
 	// which is what a member asks for once it trails its equals.
 	wantedSupply = 5.0
+	// wantedEquals is how many of them should be no slower than it. Slower ones soon have nothing that it lacks.
+	wantedEquals = 4
 	maxExtra     = 12
 	// hearsayLasts is how long a speed that was heard of stands.
 	hearsayLasts = 2 * time.Second
 )
 
-// introductions names a few of the fastest near members to a neighbour, unless all speeds here are alike.
+// introductions names a few of the fastest near members to a neighbour, and one that is lame, unless all speeds here are alike.
 func (s *Swarm) introductions(to *link) (named []wire.Speed) {
 	if !s.speeds.uneven {
 		return nil
@@ -41,6 +43,11 @@ func (s *Swarm) introductions(to *link) (named []wire.Speed) {
 			named = append(named, wire.Speed{Peer: l.peer, Rate: int64(speed)})
 		}
 	}
+	for n := range s.links {
+		if l := s.links[(n+s.ticks)%len(s.links)]; !l.open && l.peer != to.peer && s.lame(l.peer) {
+			return append(named[:min(len(named), wire.MaxFaster-1)], wire.Speed{Peer: l.peer, Rate: int64(s.contacts[l.peer].speed), Limited: true})
+		}
+	}
 	return named
 }
 
@@ -48,24 +55,34 @@ func (s *Swarm) hearIntroductions(from *link, named []wire.Speed) bool {
 	if from.open {
 		return true
 	}
-	s.hearOf(from.peer, min(from.up, from.down))
+	s.hearOf(from.peer, min(from.up, from.down), from.limited())
 	for _, n := range named {
 		if !s.isMember(n.Peer) {
 			return false
 		} else if c := &s.contacts[n.Peer]; c.in == nil && c.out == nil && n.Peer != s.self {
-			s.hearOf(n.Peer, float64(n.Rate))
+			s.hearOf(n.Peer, float64(n.Rate), n.Limited)
 		}
 	}
 	return true
 }
 
 // hearOf notes a member's speed. Only the last few that were heard of are candidates for a link.
-func (s *Swarm) hearOf(peer int, speed float64) {
+func (s *Swarm) hearOf(peer int, speed float64, limited bool) {
 	const most = 64
 	c := &s.contacts[peer]
-	if c.speed, c.speedAt = speed, s.now; c.in == nil && c.out == nil && !slices.Contains(s.heardOf, peer) {
+	if c.speed, c.limited, c.speedAt = speed, limited, s.now; c.in == nil && c.out == nil && !slices.Contains(s.heardOf, peer) {
 		s.heardOf = append(s.heardOf[max(len(s.heardOf)-most+1, 0):], peer)
 	}
+}
+
+// lame reports whether a member, which may be this one, is so much slower than the fastest that no zone should depend on it.
+func (s *Swarm) lame(peer int) bool {
+	const times = 3
+	if peer == s.self {
+		return (s.flow.Full() || s.flow.Narrow()) && times*s.flow.Uplink() < s.speeds.top
+	}
+	c := &s.contacts[peer]
+	return c.limited && s.now-c.speedAt < 2*hearsayLasts && times*c.speed < s.speeds.top
 }
 
 // tendExtras keeps the links that were made for speed for as long as they serve that end, and makes more if there is need.
@@ -74,7 +91,7 @@ func (s *Swarm) tendExtras() {
 	if s.view.Complete() || own == 0 {
 		return
 	}
-	supply, fastest, extras := 0.0, own, 0
+	supply, fastest, extras, equals := 0.0, own, 0, 0
 	for _, l := range s.links {
 		if c := &s.contacts[l.peer]; l.dialed && s.now < c.extra {
 			extras++
@@ -86,6 +103,9 @@ func (s *Swarm) tendExtras() {
 			up := cmp.Or(l.up, s.contacts[l.peer].speed, own)
 			if l.briefed && !l.limited() {
 				up = max(up, own)
+			}
+			if !slower(up, own) {
+				equals++
 			}
 			supply, fastest = supply+min(up/own, 1), max(fastest, min(up, cmp.Or(l.down, up)))
 		}
@@ -101,10 +121,14 @@ func (s *Swarm) tendExtras() {
 	s.heardOf = slices.DeleteFunc(s.heardOf, func(peer int) bool { return s.now-s.contacts[peer].speedAt > hearsayLasts })
 	for dials := 0; extras+s.dials < maxExtra && dials < 2; dials++ {
 		peer, speed := s.bestStranger()
-		if peer < 0 || supply > wanted-0.5 && !(s.flow.Full() && slower(fastest, speed)) || !s.dial(peer) {
+		equal := speed > 0 && !slower(speed, own)
+		needed := supply < wanted-0.5 || wanted > 0 && equal && equals < wantedEquals || s.flow.Full() && slower(fastest, speed)
+		if peer < 0 || !needed || !s.dial(peer) {
 			return
 		}
-		s.contacts[peer].extra = s.now + lease
+		if s.contacts[peer].extra = s.now + lease; equal {
+			equals++
+		}
 		supply, fastest = supply+min(cmp.Or(speed, own)/own, 1), max(fastest, speed)
 	}
 }
@@ -173,7 +197,7 @@ func (s *Swarm) lags(l *link) bool {
 // Members are ahead of followers by nature, so each goes by its own kind.
 func (s *Swarm) leads() (seconds []float64) {
 	for _, l := range s.links {
-		alike := !slower(s.flow.Down.Best, l.down)
+		alike := !s.flow.Full() || !slower(s.flow.Down.Best, l.down)
 		if l.briefed && alike && s.isMember(l.peer) != s.view.Follows() && !l.remote() && s.flow.In.Rate > 0 {
 			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
 		}

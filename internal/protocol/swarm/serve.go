@@ -31,7 +31,7 @@ func (s *Swarm) serve(l *link, i int) (ok bool) {
 	}
 	s.uplink.noteAsked(l, i, s.now)
 	s.noteSent(l, i)
-	yields := !s.firstCopy(l, i) && (s.outranked(l) || s.uplink.pace.Strict)
+	yields := !s.firstCopy(l, i) && (s.outranked(l) || s.speeds.feeding || s.uplink.pace.Strict)
 	s.out.Emit(step.Serve{Link: l.id, Piece: i, Check: wire.CheckOf(s.view.Root(i)), Yields: yields})
 	l.offers.carried, l.sent = s.now, l.sent+size
 	return true
@@ -39,5 +39,8 @@ func (s *Swarm) serve(l *link, i int) (ok bool) {
 
 // firstCopy reports whether a neighbour is to take a piece on to others, who cannot have it sooner.
 func (s *Swarm) firstCopy(l *link, i int) bool {
+	if l.dependent && !l.remote() {
+		return (s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)) && s.dealtTo(l, i)
+	}
 	return slices.Contains(l.offers.entrusted, i) || l.remote() && l.offers.exporting && !s.relay.routed.Has(i) && s.exportsTo(l).Has(i)
 }

@@ -31,6 +31,7 @@ type speeds struct {
 	top      float64 // the fastest downlink among this node and the neighbours that still fetch
 	asking   float64 // the fastest among the neighbours that are asking for pieces
 	uneven   bool    // some neighbour that still fetches is faster or slower, or this node's uplink is narrow
+	feeding  bool    // it is a member at work, and followers are asking it for pieces
 	arrivals int64   // chunks from the vault, as of the last tick
 }
 
@@ -79,8 +80,9 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	}
 	ranked := slices.ContainsFunc(s.links, func(l *link) bool { return s.asks(l) && s.outranked(l) })
 	v.uneven = v.uneven || ranked
+	v.feeding = slices.ContainsFunc(s.links, func(l *link) bool { return l.dependent && s.asks(l) }) && !s.view.Complete()
 	slow, behind := s.flow.Full() && slower(own, v.top), s.flow.Full() && s.reading.behind
-	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked, Awaited: slow || behind, Reading: behind})
+	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
 		s.out.Emit(pace)
@@ -136,8 +138,8 @@ func (s *Swarm) hearSpeeds(l *link, m *wire.Speeds, clock time.Duration) bool {
 	}
 	l.down, l.up, l.full, l.relays = float64(m.Down), float64(m.Up), m.Full, m.Relays
 	l.queue, l.due = time.Duration(m.Queue)*time.Microsecond, time.Duration(m.Due)*time.Millisecond
-	if s.job.Declaration.Byzantine && (s.contacts[l.peer].given == 0 || !s.reliable(l)) {
-		// A liar can claim any speed, so only a neighbour that delivers is taken to be faster than this node.
+	if c := &s.contacts[l.peer]; s.job.Declaration.Byzantine && (c.given == 0 && c.out == nil || c.owed > 0 || s.muted(l)) {
+		// A liar can claim any speed, so only a neighbour that has kept its offers, and did not just call in, is taken to be faster than this node.
 		l.down, l.up = min(l.down, s.flow.Down.Best), min(l.up, s.flow.Down.Best)
 	}
 	return s.hearIntroductions(l, m.Faster)
