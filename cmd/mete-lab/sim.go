@@ -26,7 +26,7 @@ func init() { commands = append(commands, simCommand) }
 func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, followers, workers int
-	var trace, places, trusted, seats, misled bool
+	var trace, places, trusted, seats, misled, uneven bool
 	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -62,6 +62,11 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 				return cli.Usagef("--misled draws nights of its own; leave out --places, --seats and --night")
 			} else if misled {
 				night = func(seed uint64) sim.Config { return sim.DrawMisled(seed, peers) }
+			}
+			if uneven && (places || misled || name != "") {
+				return cli.Usagef("--uneven draws nights of its own; leave out --places, --misled and --night")
+			} else if uneven {
+				night = func(seed uint64) sim.Config { return sim.DrawUneven(seed, peers) }
 			}
 			var err error
 			switch drawn := night; {
@@ -103,6 +108,7 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 	f.BoolVar(&seats, "seats", false, "have no roster; --peers is then the number of seats")
 	f.BoolVar(&trusted, "trusted", false, "with --night and --followers, declare that no member lies")
 	f.BoolVar(&places, "places", false, "also draw uneven zones and racks, and faults of whole ones; fleets then have 8 to 24 peers")
+	f.BoolVar(&uneven, "uneven", false, "draw nights on uneven links that change speed, with liars that misreport theirs")
 	f.BoolVar(&misled, "misled", false, "draw nights on which some honest peers read wrong bytes from the vault")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")

@@ -57,3 +57,18 @@ func (w *writer) paced(n int) int {
 	w.booked, w.turn = 0, time.Time{}
 	return n
 }
+
+// SetSpeeds keeps what one job has measured of this machine's links for the other jobs of the process.
+func (m *Mesh) SetSpeeds(speeds step.Speeds) {
+	if m.host != nil {
+		m.host.speeds.Store(&speeds)
+	}
+}
+
+// Speeds returns the last that were set, or zero.
+func (m *Mesh) Speeds() (speeds step.Speeds) {
+	if m.host != nil && m.host.speeds.Load() != nil {
+		speeds = *m.host.speeds.Load()
+	}
+	return speeds
+}

@@ -53,6 +53,8 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 			} else if l != nil {
 				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
 			}
+		case step.Speeds:
+			n.rememberSpeeds(e)
 		case step.Pace:
 			n.mesh.SetPace(e)
 		case step.Window:

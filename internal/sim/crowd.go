@@ -31,6 +31,7 @@ var crowds = []struct {
 			c.Liars, c.Attacks = d.part(0, c.Peers, c.Peers/5), []string{"withhold"}
 		}
 	}},
+	{"generations", "links are of three generations, up to ten times apart, and queue as real ones do", func(c *Config, d dice) { d.generations(c) }},
 	{"outposts", "only one zone of each region has members", func(c *Config, _ dice) {
 		for peer := range c.Peers {
 			c.Places[peer].Zone = c.Places[0].Zone

@@ -27,13 +27,16 @@ func TestAPeerThatLosesItsDiskJustAfterDoneIsRefilled(t *testing.T) {
 
 func TestHostileFollowersCostLittleTime(t *testing.T) {
 	t.Parallel()
-	c := followed(job.Seal, 6, 20, true)
-	c.VaultRate *= 20 // so that the links bound the night
-	quiet := nobodyStranded(t, c)
-	c.Rogues, c.Tactics = c.followers()[4:], adversary.Tactics
 	var broken error
-	if took := nobodyStranded(t, c).Time; took > quiet.Time*5/4 {
-		broken = fmt.Errorf("the night took %v, and a quiet one %v", took, quiet.Time)
+	for seed := uint64(1); seed <= 4 && broken == nil; seed++ { // one night in several is quick by luck
+		c := followed(job.Seal, 6, 20, true)
+		c.Seed = seed
+		c.VaultRate *= 20 // so that the links bound the night
+		quiet := nobodyStranded(t, c)
+		c.Rogues, c.Tactics = c.followers()[4:], adversary.Tactics
+		if took := nobodyStranded(t, c).Time; took > quiet.Time*5/4 {
+			broken = fmt.Errorf("the night took %v, and a quiet one %v", took, quiet.Time)
+		}
 	}
 	knownbug.Expect(t, "hostile-followers-slow-sync", broken)
 }

@@ -47,6 +47,9 @@ var nights = []night{
 			c.Uplinks[peer], c.Downlinks[peer] = c.LinkRate*[]float64{0.125, 1, 1, 2}[n%4], 2*c.LinkRate
 		}
 	}},
+	{"generations", "links are of three generations, up to ten times apart, and queue as real ones do", func(c *Config, _ []int) {
+		dice{rand.New(stream(c.Seed, "links"))}.generations(c)
+	}},
 	{"long-pieces", "pieces are of 128 kB, a quarter as many, and downlinks are no wider than uplinks", func(c *Config, _ []int) {
 		longer := 128_000 / (c.ChunkSize * c.PieceChunks)
 		c.ChunkSize, c.Files[0].Size = c.ChunkSize*longer, c.Files[0].Size*int64(longer)/4

@@ -50,13 +50,12 @@ func (m *Meter) Tick(elapsed time.Duration) {
 
 // A Path is what has been measured of one link. A delay that is not known yet is 0.
 type Path struct {
-	Dialed, SameZone, Far bool
+	Dialed, Far bool
 
 	Rate       float64       // bytes a second that come by it
 	RoundTrip  time.Duration // with empty queues
 	Echo       time.Duration // the last round trip, queues included
 	In, Out    time.Duration // how long the last heartbeat each way was queued
-	MeanOut    time.Duration
 	TheirQueue time.Duration // that the other end says all its messages wait on their way in
 	Age        time.Duration // of the last heartbeat
 	Overdue    time.Duration // by how much the next heartbeat is
@@ -88,7 +87,7 @@ type Controller struct {
 // New returns a Controller that has seen no queue.
 func New(pieceSize int, liars bool) *Controller {
 	gauge := Gauge{enough: min(16*int64(pieceSize), 2*usualLinks*queuedPerLink)}
-	return &Controller{pieceSize: pieceSize, liars: liars, downlink: downlink{scale: 1}, Down: gauge, Up: gauge}
+	return &Controller{pieceSize: pieceSize, liars: liars, downlink: downlink{scale: 1}, Down: gauge, Up: Gauge{enough: gauge.enough / 4}}
 }
 
 // SetTime comes before each event.
@@ -130,9 +129,9 @@ func (c *Controller) Fast() bool { return c.wirePeak > fastRate }
 func (c *Controller) Window(p Path, weight float64, links int) int {
 	margin := nearMargin
 	if p.Far {
-		margin = farMargin
+		margin = farMargin - c.queues.tight*(farMargin-nearMargin)
 	}
-	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.MeanOut, c.queues.backlog) + 10*time.Millisecond
+	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.Out, max(c.queues.ownOut-2*c.queues.in, 0)) + 10*time.Millisecond
 	queued := c.queued() * weight
 	if room := c.queues.room; room > 0 {
 		queued = min(queued, max(room/usualLinks, min(room/2, leastWindow)))

@@ -12,7 +12,7 @@ const rate = 12e6 // bytes a second
 
 // play has a controller receive at rate and send at a tenth of it, over eight links that are alike.
 func play(c *Controller, p Path, d time.Duration) {
-	p.Dialed, p.SameZone, p.RoundTrip, p.Echo = true, true, time.Millisecond, p.In+p.Out+time.Millisecond
+	p.Dialed, p.RoundTrip, p.Echo = true, time.Millisecond, p.In+p.Out+time.Millisecond
 	paths := slices.Repeat([]Path{p}, usualLinks)
 	for range d / step.TickEvery {
 		c.SetTime(c.now + step.TickEvery)

@@ -2,7 +2,6 @@ package flow
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"mete/internal/protocol/step"
@@ -26,13 +25,14 @@ const (
 type queues struct {
 	in, out time.Duration
 	ownOut  time.Duration // out, less what the neighbours say of their own queues in
-	backlog time.Duration // by how much the typical wait on the way out is longer than that on the way in can explain
 	choked  time.Duration // for how long ownOut has been long
 	calm    time.Duration // for how long the uplink has had no queue
 	room    float64       // bytes that all windows together may keep queued, or 0 for the usual
 	filling time.Duration // for how long the downlink has had a queue, near its best rate
 	filled  float64       // that rate, when it last had one for long
 	roomy   time.Duration // for how long it has had none, with the usual windows
+	strict  time.Duration // until then, all pieces are paced
+	tight   float64       // how far the windows of far links are narrowed for a queue in, from 0 to 1
 	narrow  bool          // the uplink has been full at a rate well below the downlink's
 }
 
@@ -54,6 +54,8 @@ func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	}
 	if need.Fetching && q.choked > 0 { // acknowledgements wait, so the rate in says little
 		c.Down.measure(c.now, elapsed, memory)
+	} else if need.Fetching && longIn && c.Down.Best > 2*c.Down.Rate && c.now < rampUp { // it was remembered, or a burst
+		c.Down.measure(c.now, elapsed, shortestSample)
 	} else if need.Fetching {
 		c.Down.measure(c.now, elapsed, speedMemory(longIn))
 	}
@@ -67,32 +69,52 @@ func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	} else if q.roomy > LongQueue {
 		q.filled = 0 // that queue was a neighbour's
 	}
-	c.Up.measure(c.now, elapsed, speedMemory(q.choked > 0))
+	if c.pace.Strict && q.choked == 0 { // the rate is only what the limit allows
+		c.Up.measure(c.now, elapsed, memory)
+	} else {
+		c.Up.measure(c.now, elapsed, speedMemory(q.choked > 0))
+	}
 	full := q.choked >= 3*shortestSample/4 && c.Up.Rate > 0.7*c.Up.Best
 	q.narrow = (q.narrow || full) && Gap*c.Up.Best < c.Down.Best
 
-	switch c.pace.Strict = q.narrow && need.Fetching; {
-	case c.pace.Strict:
+	if need.Ranked && q.choked >= shortestSample {
+		q.strict = c.now + 2*LongQueue
+	}
+	switch c.pace.Strict = need.Fetching && (q.narrow || c.now < q.strict); {
+	case q.narrow && need.Fetching:
 		c.steerUplink(elapsed, q.choked > 0, 0.4*max(min(c.Up.Best, c.Up.Rate), 0.7*c.Up.Best))
-	case need.Ranked:
-		c.steerUplink(elapsed, q.out > tolerated(leastQueue, c.Uplink()), max(c.Up.Best, c.Uplink())*0.92)
+	case need.Ranked || c.pace.Strict:
+		c.steerUplink(elapsed, q.out > tolerated(leastQueue, c.Uplink()), c.rankedRate())
 	default:
 		c.pace.Rate = 0
 	}
+	if q.in > tolerated(2*shortQueue, c.Down.Best) {
+		q.tight = min(q.tight+2*elapsed.Seconds(), 1)
+	} else {
+		q.tight = max(q.tight-elapsed.Seconds()/2, 0)
+	}
 	c.steerDownlink(elapsed, (longIn || need.Reading && q.in > leastQueue) && c.Down.Rate > 0.8*c.Down.Best, need)
+}
+
+// rankedRate is just under what the uplink carries, and further under while its queue holds up the downlink.
+func (c *Controller) rankedRate() float64 {
+	if c.pace.Strict && c.queues.choked > 0 {
+		return 0.8 * c.Up.Best
+	}
+	return 0.92 * max(c.Up.Best, c.Uplink())
 }
 
 // steerUplink drops the limit to floor while there is a queue. Otherwise it raises it, ever faster, to find out whether the uplink carries more.
 func (c *Controller) steerUplink(elapsed time.Duration, queued bool, floor float64) {
 	q := &c.queues
 	switch {
-	case queued:
+	case queued || c.pace.Rate == 0:
 		c.pace.Rate, q.calm = floor, 0
-	case c.pace.Rate > 4*floor:
-		c.pace.Rate = 0
+	case c.Up.Rate < 0.75*c.pace.Rate: // a limit that is not in use has not been put to the test
+		c.pace.Rate, q.calm = max(c.pace.Rate, floor), q.calm/2
 	default:
 		q.calm += elapsed
-		c.pace.Rate *= 1 + 0.15*q.calm.Seconds()*elapsed.Seconds()
+		c.pace.Rate *= 1 + (0.05+0.15*q.calm.Seconds())*elapsed.Seconds()
 	}
 }
 
@@ -133,6 +155,23 @@ func (c *Controller) Full() bool {
 	return c.Down.Best < 1.2*c.queues.filled && c.queues.filled < 1.2*c.Down.Best
 }
 
+// Limits returns the speeds at which the links have been full.
+func (c *Controller) Limits() (l step.Speeds) {
+	if c.Full() {
+		l.Down = c.Down.Best
+	}
+	if c.queues.narrow {
+		l = step.Speeds{Down: c.Down.Best, Up: c.Up.Best}
+	}
+	return l
+}
+
+// Recall starts from the Limits of an earlier job. They fade like any others, if the links have changed.
+func (c *Controller) Recall(l step.Speeds) {
+	c.Down.Best, c.queues.filled = l.Down, l.Down
+	c.Up.Best, c.queues.narrow = l.Up, l.Up > 0
+}
+
 // Narrow reports whether the uplink has been full at a rate well below the downlink's.
 func (c *Controller) Narrow() bool { return c.queues.narrow }
 
@@ -167,8 +206,6 @@ func (c *Controller) measureQueues(paths []Path) {
 	if heard < 2 {
 		q.in, q.out, q.ownOut = 0, 0, 0
 	}
-	out, in := c.Queues(paths)
-	q.backlog = max(out-2*in, 0)
 }
 
 func shortestTrip(paths []Path) time.Duration {
@@ -179,27 +216,4 @@ func shortestTrip(paths []Path) time.Duration {
 		}
 	}
 	return shortest
-}
-
-// Queues returns how long messages typically wait on their way out, and on their way in, at either end.
-func (c *Controller) Queues(paths []Path) (out, in time.Duration) {
-	var room [2][16]time.Duration
-	outs, ins, shortest := room[0][:0], room[1][:0], shortestTrip(paths)
-	for _, p := range paths {
-		if p.RoundTrip > 0 {
-			if p.SameZone {
-				p.Out += p.RoundTrip - shortest
-			}
-			outs, ins = append(outs, p.Out), append(ins, p.In)
-		}
-	}
-	if len(outs) == 0 {
-		return 0, 0
-	}
-	slices.Sort(outs)
-	slices.Sort(ins)
-	if c.liars { // the way out is known only by the neighbours' word
-		return outs[0], ins[len(ins)/2]
-	}
-	return outs[len(outs)/2], ins[len(ins)/2]
 }

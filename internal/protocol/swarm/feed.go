@@ -14,7 +14,6 @@ import (
 // A zone with no live member is fed by the nearest members outside it. Each of those feeders has one stripe of the
 // pieces, and deals it out among a few of the zone's followers, its importers. So about one copy enters the zone.
 const (
-	longBacklog  = 8 // exports that an importer has yet to ask for
 	maxFeeders   = 16
 	feedLinks    = 48 // into one zone. Each gets only a small part of a busy uplink
 	maxImporters = 32 // of one member
@@ -180,14 +179,4 @@ func (s *Swarm) dealtTo(l *link, i int) bool {
 		}
 	}
 	return turns > 0 && i%turns == turn
-}
-
-// busyExporting reports whether most of this member's importers are fetching, and have more to fetch. The member
-// then tells its followers that it is thin. They take only the pieces dealt to them, which leaves its uplink free
-// for the exports.
-func (s *Swarm) busyExporting() bool {
-	busy := s.count(func(l *link) bool {
-		return l.offers.exporting && l.offers.backlog >= longBacklog && s.now-l.stream.served < s.Allowing(stuckAfter)
-	})
-	return busy > 0 && 2*busy >= s.count(func(l *link) bool { return l.offers.exporting })
 }

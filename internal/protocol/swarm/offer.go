@@ -18,7 +18,6 @@ import (
 type offers struct {
 	wide      bool          // it hears of everything
 	exporting bool          // it is this peer's importer in its region or site
-	backlog   int           // about how many exports it has yet to ask for
 	plain     []int         // pieces to announce
 	fresh     []int         // and to announce as new to its site
 	since     time.Duration // when the oldest of those was queued
@@ -119,7 +118,6 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	if fresh && !s.relay.routed.Has(i) {
 		if o.fresh = append(o.fresh, i); l.remote() {
 			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
-			o.backlog++
 		}
 	} else if o.wide {
 		o.plain = append(o.plain, i)
@@ -228,7 +226,6 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 		}
 		l.offers.held = append(l.offers.held, i)
 	}
-	l.offers.backlog = max(l.offers.backlog-len(m.Pieces), 0)
 	if s.serveEarned(l); len(l.offers.held) > 0 && s.takers.free {
 		s.serveTakers()
 	}

@@ -95,7 +95,7 @@ func (s *Swarm) tendExtras() {
 	for _, l := range s.links {
 		if c := &s.contacts[l.peer]; l.dialed && s.now < c.extra {
 			extras++
-			if s.speeds.uneven && !l.finished && s.delivers(l) || l.stream.Rate*4*usualLinks > own {
+			if s.speeds.uneven && !l.finished && !s.muted(l) || l.stream.Rate*4*usualLinks > own {
 				c.extra = max(c.extra, s.now+lease/2)
 			}
 		}
@@ -110,12 +110,12 @@ func (s *Swarm) tendExtras() {
 			supply, fastest = supply+min(up/own, 1), max(fastest, min(up, cmp.Or(l.down, up)))
 		}
 	}
-	wanted := 0.0
+	wanted, ending := 0.0, s.Furthest()*8 > s.view.Pieces()*7
 	if s.trailsBy() > farBehind.Seconds() && !s.flow.Full() && s.flow.QueueIn() < flow.Bloated/4 {
 		wanted = usualLinks
-	} else if !s.speeds.uneven || s.Furthest()*8 > s.view.Pieces()*7 {
+	} else if ending && s.advice.Unread()+s.backlog() == 0 || len(s.heardOf) == 0 && !s.speeds.uneven {
 		return
-	} else if slices.ContainsFunc(s.links, s.weak) {
+	} else if !ending && slices.ContainsFunc(s.links, s.weak) {
 		wanted = wantedSupply
 	}
 	s.heardOf = slices.DeleteFunc(s.heardOf, func(peer int) bool { return s.now-s.contacts[peer].speedAt > hearsayLasts })

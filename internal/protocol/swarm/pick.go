@@ -61,7 +61,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 			w -= to - from
 		}
 		offered := l.have[w] & wanted[w] & pullable[w] &^ s.pulls.awaited[w]
-		if l.thin && (s.starved < 2*time.Second || l.open && !s.hungry()) {
+		if l.thin && s.starved < 2*time.Second {
 			offered &= l.fresh[w]
 		}
 		if l.dependent && s.view.Attested() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/protocol/flow"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -28,11 +29,13 @@ const (
 
 // speeds is what a node's neighbours have said of their links, summed up at each tick.
 type speeds struct {
-	top      float64 // the fastest downlink among this node and the neighbours that still fetch
-	asking   float64 // the fastest among the neighbours that are asking for pieces
-	uneven   bool    // some neighbour that still fetches is faster or slower, or this node's uplink is narrow
-	feeding  bool    // it is a member at work, and followers are asking it for pieces
-	arrivals int64   // chunks from the vault, as of the last tick
+	top      float64     // the fastest downlink among this node and the neighbours that still fetch
+	asking   float64     // the fastest among the neighbours that are asking for pieces
+	uneven   bool        // some neighbour that still fetches is faster or slower, or this node's uplink is narrow
+	feeding  bool        // it is a member at work, and followers are asking it for pieces
+	noted    step.Speeds // for the next job
+	notedAt  time.Duration
+	arrivals int64 // chunks from the vault, as of the last tick
 }
 
 // A speedEnd is what one neighbour has said; see wire.Heartbeat. Rates are in bytes a second, and 0 if unknown.
@@ -86,6 +89,20 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
 		s.out.Emit(pace)
+	}
+	s.noteSpeeds()
+}
+
+// noteSpeeds leaves the limits of this node's links for the next job, if they are news. It does so only in the middle of a job,
+// when they are best known, and when writing them down holds up nothing.
+func (s *Swarm) noteSpeeds() {
+	const every, leastBytes = 2 * time.Second, 4 << 20
+	v, p, found := &s.speeds, s.view.Progress(), s.flow.Limits()
+	differs := func(a, b float64) bool { return a > 1.2*b || b > 1.2*a }
+	due := s.now > max(2*v.notedAt, every) && p.FromPeers > leastBytes && 4*p.Held < 3*s.view.Pieces()
+	if due && found.Down > 0 && (differs(found.Down, v.noted.Down) || differs(found.Up, v.noted.Up)) {
+		v.noted, v.notedAt = found, s.now
+		s.out.Emit(found)
 	}
 }
 
