@@ -3,9 +3,10 @@
 //
 //	flow.go      the window of each link
 //	downlink.go  narrowing them all, when together they flood the way in
-//	queues.go    how long this peer's own queues are, and when to limit either direction
-//	gauge.go     what one direction carries
-//	pacer.go     carrying out the limit on the uplink
+//	queues.go    how long this peer's own queues are
+//	gauge.go     what one direction of its link carries
+//	intake.go    keeping the queue in short, while others wait for this peer
+//	uplink.go    the pace at which pieces leave (pacer.go carries that out)
 package flow
 
 import (
@@ -81,7 +82,8 @@ type Controller struct {
 	measured  time.Duration // the last tick
 	downlink  downlink
 	queues    queues
-	pace      step.Pace
+	uplink    uplink
+	intake    intake
 }
 
 // New returns a Controller that has seen no queue.
@@ -129,11 +131,11 @@ func (c *Controller) Fast() bool { return c.wirePeak > fastRate }
 func (c *Controller) Window(p Path, weight float64, links int) int {
 	margin := nearMargin
 	if p.Far {
-		margin = farMargin - c.queues.tight*(farMargin-nearMargin)
+		margin = farMargin - c.intake.tight*(farMargin-nearMargin)
 	}
 	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.Out, max(c.queues.ownOut-2*c.queues.in, 0)) + 10*time.Millisecond
 	queued := c.queued() * weight
-	if room := c.queues.room; room > 0 {
+	if room := c.intake.room; room > 0 {
 		queued = min(queued, max(room/usualLinks, min(room/2, leastWindow)))
 		if c.pieceSize <= wire.LongPiece {
 			queued = max(queued, float64(c.pieceSize))

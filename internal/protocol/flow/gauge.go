@@ -24,6 +24,9 @@ type tally struct {
 const (
 	shortestSample = 4 * step.TickEvery
 	longestSample  = 4 * time.Second
+	// A best rate sinks soonest while traffic queues on the link, since its rate is then what it carries.
+	fullMemory = 2 * time.Second
+	idleMemory = 5 * time.Second
 )
 
 // Passed counts bytes that have crossed the link.
@@ -49,10 +52,19 @@ func (g *Gauge) measure(now, elapsed, memory time.Duration) {
 	}
 }
 
-// speedMemory is short if traffic queues on the link, since its rate is then what it carries.
-func speedMemory(queued bool) time.Duration {
-	if queued {
-		return 2 * time.Second
+// Limits returns the speeds at which the links have been full.
+func (c *Controller) Limits() step.Speeds {
+	switch {
+	case c.Narrow():
+		return step.Speeds{Down: c.Down.Best, Up: c.Up.Best}
+	case c.Full():
+		return step.Speeds{Down: c.Down.Best}
 	}
-	return 5 * time.Second
+	return step.Speeds{}
+}
+
+// Recall starts from the Limits of an earlier job. They fade like any others, if the links have changed.
+func (c *Controller) Recall(l step.Speeds) {
+	c.Down.Best, c.intake.filled = l.Down, l.Down
+	c.Up.Best, c.uplink.narrow = l.Up, l.Up > 0
 }

@@ -1,0 +1,83 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+// leastWindow is the narrowest that is worth its grants.
+const leastWindow = 16 << 10
+
+// intake finds out what the downlink carries, and keeps its queue to milliseconds while others wait for this node. The
+// acknowledgements for all that it sends pass that queue, and so do its reads. Queues of seconds are for downlink.go.
+type intake struct {
+	filling time.Duration // for how long the downlink has had a queue, near its best rate
+	filled  float64       // that rate, when it last had one for long
+	roomy   time.Duration // for how long it has had none, with the usual windows
+
+	room  float64 // bytes that all windows together may keep queued, or 0 for the usual
+	tight float64 // how far the windows of far links are narrowed, from 0 to 1
+}
+
+func (c *Controller) queuedIn() bool { return c.queues.in > tolerated(fullQueue, c.Down.Best) }
+
+func (c *Controller) measureIntake(elapsed time.Duration) {
+	in, queued, choked := &c.intake, c.queuedIn(), c.uplink.choked > 0
+	switch {
+	case queued && !choked && c.Down.Best > 2*c.Down.Rate && c.now < rampUp: // the best was remembered, or a burst
+		c.Down.measure(c.now, elapsed, shortestSample)
+	case choked || in.room > 0 && in.room < usualLinks*c.queued(): // the rate is only what acknowledgements or windows allow
+		c.Down.measure(c.now, elapsed, memory)
+	case queued:
+		c.Down.measure(c.now, elapsed, fullMemory)
+	default:
+		c.Down.measure(c.now, elapsed, idleMemory)
+	}
+	if in.filling += elapsed; !queued || choked || c.Down.Rate < 0.75*c.Down.Best {
+		in.filling = 0
+	} else if in.filling >= 2*step.TickEvery {
+		in.filled = c.Down.Best
+	}
+	if in.roomy += elapsed; queued || in.room > 0 {
+		in.roomy = 0
+	} else if in.roomy > LongQueue {
+		in.filled = 0 // that queue was a neighbour's
+	}
+}
+
+// steerIntake narrows all windows together while there is a queue, and otherwise widens them.
+func (c *Controller) steerIntake(elapsed time.Duration, need Need) {
+	in, seconds := &c.intake, elapsed.Seconds()
+	if c.queues.in > tolerated(2*shortQueue, c.Down.Best) {
+		in.tight = min(in.tight+2*seconds, 1)
+	} else {
+		in.tight = max(in.tight-seconds/2, 0)
+	}
+	usual, least, queued := usualLinks*c.queued(), 2.0*leastWindow, c.queuedIn()
+	if need.Reading {
+		least, queued = leastWindow/2, queued || c.queues.in > leastQueue
+	}
+	switch {
+	case !need.Fetching || !need.Awaited || in.room > 2*usual:
+		in.room = 0
+	case queued && c.Down.Rate > 0.8*c.Down.Best: // at a lower rate the queue is not this node's
+		in.room = max(min(cmp.Or(in.room, usual), usual)*(1-min(2*seconds, 0.5)), least)
+	case in.room > 0:
+		in.room = max(in.room*(1+seconds), least)
+	}
+}
+
+// MostPulls is how many links may have requests out, or -1 if there is no limit.
+func (c *Controller) MostPulls() int {
+	if room := c.intake.room; room > 0 && room <= usualLinks*leastWindow {
+		return int(room / leastWindow)
+	}
+	return -1
+}
+
+// Full reports whether the downlink has been seen to carry no more than its best rate. If not, that rate may only be what the neighbours gave.
+func (c *Controller) Full() bool {
+	return c.Down.Best < 1.2*c.intake.filled && c.intake.filled < 1.2*c.Down.Best
+}
