@@ -107,14 +107,30 @@ func TestTheLastPeerOfARackKeepsUp(t *testing.T) {
 	within(t, "floors", run(t, c).floors(), 1.2)
 }
 
+// The racks are too small to count by default, and must not count when the sizes say that they could.
 func TestPeersThatMayLieIgnoreRacksAndKeepTheirRegionWhole(t *testing.T) {
 	t.Parallel()
 	c := named(t, "withhold", 1, job.Seal, 16)
 	c.Regions, c.Zones = 1, 2
-	plain := run(t, c)
 	c.inRacks(4, 1)
-	c.Sizes, c.RackRate = place.Sizes{Region: 2, Zone: 2, Rack: 2}, 0
+	c.RackRate = 0
+	plain := run(t, c)
+	c.Sizes = place.Sizes{Region: 2, Zone: 2, Rack: 2}
 	if run(t, c).Fingerprint != plain.Fingerprint {
 		t.Error("the night took another course")
 	}
+}
+
+// Racks only add links among liars. A peer whose whole rack lies keeps every neighbour that it would have had with no racks.
+func TestAPeerWhoseRackLiesIsNoWorseOff(t *testing.T) {
+	t.Parallel()
+	c := named(t, "quiet", 1, job.Seal, 16)
+	c.Regions = 1
+	attack(&c, "withhold", []int{1, 2, 3, 4})
+	plain := run(t, c)
+	c.inRacks(5, 1)
+	c.Sizes, c.RackRate = place.Sizes{Region: 2, Zone: 2, Rack: 2}, 0
+	racked := run(t, c)
+	within(t, "times as long", racked.Peers[0].Done.Seconds()/plain.Time.Seconds(), 1.05)
+	within(t, "shares more", racked.shares(0)-plain.WorstShares(), 0.05)
 }

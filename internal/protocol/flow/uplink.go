@@ -17,6 +17,9 @@ type uplink struct {
 	calm       time.Duration // for how long the pace has been in use, with no queue
 }
 
+// probeNarrow is how long a narrow uplink is held under its known rate before a higher one is tried. A try that fails stalls the download.
+const probeNarrow = 15 * time.Second
+
 func (c *Controller) measureUplink(elapsed time.Duration) {
 	u, q := &c.uplink, &c.queues
 	if q.ownOut > tolerated(shortQueue, c.Up.Best) && q.ownOut >= 2*q.in {
@@ -44,6 +47,9 @@ func (c *Controller) steerUplink(elapsed time.Duration, need Need) {
 	switch u.pace.Strict = need.Fetching && (u.narrow || c.now < u.strict); {
 	case u.pace.Strict && u.narrow: // it has little to give, and much to lose
 		c.probeUplink(elapsed, u.choked > 0, 0.4*max(min(c.Up.Best, c.Up.Rate), 0.7*c.Up.Best))
+		if u.calm < probeNarrow {
+			u.pace.Rate = min(u.pace.Rate, 0.8*c.Up.Best)
+		}
 	case u.pace.Strict && u.choked > 0:
 		c.probeUplink(elapsed, true, 0.8*c.Up.Best)
 	case u.pace.Strict || need.Ranked:
@@ -62,7 +68,7 @@ func (c *Controller) probeUplink(elapsed time.Duration, queued bool, floor float
 		u.pace.Rate, u.calm = max(u.pace.Rate, floor), u.calm/2
 	default:
 		u.calm += elapsed
-		u.pace.Rate *= 1 + (0.05+0.15*u.calm.Seconds())*elapsed.Seconds()
+		u.pace.Rate *= 1 + (0.05+0.15*min(u.calm.Seconds(), 4))*elapsed.Seconds()
 	}
 }
 

@@ -49,6 +49,13 @@ func (s *Swarm) layRings() {
 			s.addRing(within[d], d)
 		}
 	}
+	// Among liars the rings above ignore racks, as one has too few neighbours to choose from. A few more still spare its uplink.
+	if own := s.members[s.self]; own.Rack != "" && s.job.Liars > 0 {
+		rack := slices.DeleteFunc(slices.Clone(within[place.SameRack]), func(peer int) bool { return s.members[peer] != own })
+		for n := 0; n < min(rackRings, len(rack)/2) && len(rack) < len(within[place.SameRack]); n++ {
+			s.addRing(rack, place.SameRack)
+		}
+	}
 	if s.small {
 		s.addRing(everyone, place.OtherRegion)
 		s.addRing(everyone, place.OtherRegion)
