@@ -1,6 +1,6 @@
 # Slow members, and when to read
 
-*This stands. [The design](../docs/design/links.md#slow-members) has the rules.* Runs are the outside checks', on a busy machine. Each figure is one run.
+*This stands. [The design](../docs/design/speeds.md) has the rules.* Runs are the outside checks', on a busy machine. Each figure is one run.
 
 ## The problem
 On `mixed-speeds`, links differ tenfold, and the fast peers took 4.1 to 4.5 floors at 991d55c. They waited for the slow ones to read their shares and send them out.
