@@ -36,7 +36,7 @@ The seeded sequences of `paid_once_test.go` were split. a45b5564 played the firs
 | 12 | Reads under the crash rule name nobody, and a later quorum job needed them as votes | Stays. To count them would let a copied disk vote twice |
 | 4 | A direct job under a seal had marked own reads as borrowed | Mended |
 | 2 | Every archived job's reads were given no name, which was the first design | Mended by the note's time |
-| 1 | Seed 56 read one to three chunks again, in a file that had changed after an unfinished sealed job | Stays. The likely cause is that a job's "forget" mark takes back only its own loose reads, so an older job's wrong guess is tried once more |
+| 1 | Seed 56 read one to three chunks again, in a file that had changed after an unfinished sealed job | Mended. A job's "forget" mark was first suspected. The cause was that guesses were ranked by their place in the log, and the conversion writes all jobs' facts in no order. They are now ranked by the log's clock |
 
 No sequence ended with a wrong copy. The rig needs the old source tree, so it is not in the repository. `cmd/mete` syncs on from recorded states of each release instead.
 

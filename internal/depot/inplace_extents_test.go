@@ -64,13 +64,16 @@ func TestAPieceThatRestsOnAClaimIsSavedOnlyOnceItHasBeenRead(t *testing.T) {
 }
 
 func TestAClaimIsWithdrawnOnceItsBytesMayBeGone(t *testing.T) {
-	for name, end := range map[string]func(*Depot){
-		"a forgery is written": func(d *Depot) { _ = d.Put(d.storing("xxxbb", false)) },
-		"the piece is dropped": func(d *Depot) { d.Drop(0) },
-		"the file is read":     func(d *Depot) { d.ReadKept(0) },
+	for name, c := range map[string]struct {
+		onDisk string
+		end    func(*Depot)
+	}{
+		"a forgery is written": {"aaa", func(d *Depot) { _ = d.Put(d.storing("xxxbb", false)) }},
+		"the piece is dropped": {"rot", func(d *Depot) { d.Drop(0) }},
+		"the file is read":     {"rot", func(d *Depot) { d.ReadKept(0) }},
 	} {
-		d, _ := claiming(t, "rot", false)
-		if end(d); d.InPlace(0) != nil {
+		d, _ := claiming(t, c.onDisk, false)
+		if c.end(d); d.InPlace(0) != nil {
 			t.Errorf("the claim stands after %s", name)
 		}
 		if err := d.Put(d.storing("aaabb", true)); err != nil {

@@ -85,7 +85,9 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 	superseded := h.superseded(file, all)
 	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) }
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
-	for _, f := range slices.Concat(foreign, own) {
+	all = slices.Concat(foreign, own)
+	slices.SortStableFunc(all, func(f, g facts.Fact) int { return cmp.Compare(f.Why.At, g.Why.At) }) // the records of one write are in no order
+	for _, f := range all {
 		if !slices.Contains(b.versions, f.File.Version) && !f.Why.Guessed {
 			b.versions = append(b.versions, f.File.Version)
 		}

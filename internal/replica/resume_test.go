@@ -3,11 +3,15 @@ package replica
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
+	"mete/internal/state"
 )
 
 func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
@@ -191,4 +195,28 @@ func TestAPartOfAReadGoesWithTheFinishedVersionThatItIsOf(t *testing.T) {
 			t.Error("it has a chunk of the old version")
 		}
 	})
+}
+
+// The conversion of an earlier release's jobs writes all their facts at once, in any order. If an older version's bytes
+// passed for the better guess, the seal would refuse the piece, and the newer chunks would be bought again.
+func TestGuessesAreRankedByTheirAgeAndNotByTheirPlaceInTheLog(t *testing.T) {
+	t.Parallel()
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, jobKinds()["seal"])
+	work(t, out, j, func(*depot.Depot) {})
+	log, err := facts.Open(state.At(disk.OS, out))
+	check(t, err)
+	defer log.Close()
+	for n, version := range []string{"newer", "older"} {
+		was := facts.Key(j.Files[0])
+		was.Version = version
+		check(t, log.Add(facts.Fact{File: was, Len: 10, Hasher: job.Hasher{Kind: job.BLAKE3}, Why: &facts.Evidence{Kind: facts.Read, At: int64(-1 - n)}}))
+		check(t, log.Sync())
+	}
+	h := newImporter(j, depot.Policy{}, out, nil, false)
+	defer h.close()
+	check(t, h.learn())
+	b, err := h.newFileImport(0)
+	if check(t, err); !slices.Equal(b.versions, []string{"older", "newer"}) {
+		t.Errorf("the versions are ranked %q", b.versions)
+	}
 }
