@@ -78,6 +78,7 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 	for _, l := range touched {
 		l.Flush()
 	}
+	n.paceTicks()
 	return writes
 }
 

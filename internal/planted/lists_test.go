@@ -30,7 +30,7 @@ var inLists = []mutant{
 	{"a listing on the word of an old marker", "listshare/witness.go", " && now != was }", " }",
 		"fleettest.TestAListerWhoseMirrorIsBehindMisleadsNobody", "wrong copy"},
 	{"a listing that the new seal does not fit", "resolve/release.go", "if listed.NeedsSeal && (", "if false && (",
-		"fleettest.TestAListerWhoseMirrorIsBehindMisleadsNobody", "p"},
+		"fleettest.TestAListerWhoseMirrorIsBehindMisleadsNobody", "wrong copy"},
 	{"a contradicted listing taken again", "listshare/check.go", "b.digest == known.Disowned {", "known.Scope == \"\" {",
 		"listshare.TestANodeListsForItselfWhereItSeesAnotherTree", "wrong listing"},
 	{"a file dropped on another node's word", "resolve/dropped.go", "if l.disown == nil || len(dropped()) == 0 {", "if true {",

@@ -42,7 +42,9 @@ type ring struct {
 
 // tendLinks closes the links that are dead or unwanted, and dials better ones.
 func (s *Swarm) tendLinks() {
-	if !s.view.Complete() {
+	if s.rest() {
+		return
+	} else if !s.view.Complete() {
 		s.lacked = s.now
 	}
 	s.reviewLinks()
