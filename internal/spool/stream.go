@@ -21,6 +21,8 @@ var compressors = sync.Pool{New: func() any {
 	return w
 }}
 
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
 // Write writes values as a stream.
 func Write[T any](w io.Writer, fields Fields[T], values iter.Seq[T]) error {
 	zipped := compressors.Get().(*flate.Writer)
@@ -43,7 +45,10 @@ func Write[T any](w io.Writer, fields Fields[T], values iter.Seq[T]) error {
 
 // Read calls visit for each value of a stream, until that fails.
 func Read[T any](r io.Reader, fields Fields[T], visit func(T) error) error {
-	plain := bufio.NewReader(flate.NewReader(r))
+	unzipped := decompressors.Get().(io.Reader)
+	defer decompressors.Put(unzipped)
+	unzipped.(flate.Resetter).Reset(r, nil) // it has no dictionary to refuse
+	plain := bufio.NewReader(unzipped)
 	var block []byte
 	for {
 		size, err := binary.ReadUvarint(plain)

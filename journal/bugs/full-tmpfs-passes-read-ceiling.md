@@ -10,4 +10,6 @@ So the disk fills at a write, which stops the run at once.
 
 **Fix.** `MakeRoom` asks the file whether it has its blocks. The pieces of one that has not are counted against the free space, as those of small files and clones are.
 
+**Left.** The 124 chunks that small files cost on a full ext4 disk were not looked into, and have no test. docs/errors.md warns of them.
+
 **Test.** `TestAPieceThatWasGivenRoomOnTmpfsCanBeSaved` in internal/store fails without the fix. It is skipped where it may not mount.

@@ -1,0 +1,51 @@
+# Thirty datasets, and one budget for memory
+
+[The design page](../docs/design/datasets.md) says how it works. All figures are from three cores of a machine that others kept busy.
+
+## Turns
+
+**Problem.** Six agents with 30 datasets, on links of 24 Mbit/s, took 1.43 times as long as with one dataset of the same files. The first dataset came after 19.0 s of 23.9.
+
+[An earlier entry](several-datasets.md) refused a queue, since agents in different orders would look crashed to each other. The notification that an agent
+sends when it begins answers that: whoever gets it begins too. So the queue sits before a sync begins, and neither the core nor the swarm knows of it.
+One flow controller for all jobs would order them more finely. It was not built, since it needs one connection for each pair of hosts and a new framing.
+
+With turns the same check took 1.08 times as long, and the first dataset came after 3.6 s of 18.0. Each figure is of one run.
+
+## Rest
+
+Each finished job kept about eight links, with heartbeats, and ticked ten times a second. Slower heartbeats were passed over, since every timeout and the gossip of who is alive go by them.
+Each link has one end that dialled it, so that end can drop it with no agreement.
+
+| One of six idle agents with 30 datasets, one run each | Processor | Traffic | Descriptors | Memory |
+|---|--:|--:|--:|--:|
+| Before, 15 s after the sync | 9.8% | 30 kB/s | 770 | 105 MiB |
+| At rest, 150 s after | 2.4% | 7.4 kB/s | 114 | 53 MiB |
+
+Idle connections to the vault close after 50 s anyway, and were 466 of the first row's descriptors. One dataset had cost 0.6% and 1.1 kB/s, so the goal is missed.
+What is left is spread over each dataset's checks of the vault, of its link `current` and of its disk, and over the call that it makes each minute.
+
+## Memory
+
+**Problem.** Three peers with 300 MB peaked at 256 to 259 MiB. The guess was that five buffers had added up. A profile showed only 50 to 60 MiB of live heap in the worst case that
+was found: 400 MB to ext4, with liars declared, chunks of 1 MB and every read made twice. The rest was the 80 MiB cache, and garbage, which was allowed all that the promise left.
+
+| Three peers, two runs each | Peak MiB before | After | Seconds before | After |
+|---|--:|--:|--:|--:|
+| That case | 237 to 256 | 227 to 236 | 2.9, 2.7 | 2.9, 3.7 |
+| 400 MB, crashes only | 142 to 164 | 129 to 165 | 1.3, 1.4 | 1.4, 1.3 |
+
+The margin of 24 MiB is what gains there. The shared pool and the shrinking cache are for several large jobs at once and for long lists, and were not measured by themselves.
+Both builds had a heap sampler. Nothing was run at the line rate of a quiet machine.
+
+## An agent's rise over 400 releases
+
+It is no leak. The live heap grew by 7 MiB between releases 50 and 300, mostly in buffers that were in use. The default `--keep` holds a day's versions, and each sync reads the records of all of them.
+At 275 versions that made 230 MB of garbage for each release, and the collector lets a busy small heap grow. Small notes no longer get a buffer of 16 KiB, and decompressors are reused.
+
+The same run found that pruning compared each pair of versions from the disk. The switch came 1.8 s after done with 55 versions, and the first 50 releases took 54 s. With each record read once
+they took 26 s, and 400 took 382 s. A sync still takes time in proportion to the versions that are kept.
+
+## Many files
+
+MANY
