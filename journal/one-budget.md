@@ -46,6 +46,4 @@ At 275 versions that made 230 MB of garbage for each release, and the collector 
 The same run found that pruning compared each pair of versions from the disk. The switch came 1.8 s after done with 55 versions, and the first 50 releases took 54 s. With each record read once
 they took 26 s, and 400 took 382 s. A sync still takes time in proportion to the versions that are kept.
 
-## Many files
 
-MANY

@@ -26,9 +26,8 @@ night when neither has changed. Each node then walks as it did before. The rule 
 
 `TestAnAgentThatSeesAPageOtherwiseListsForItself`, written for the first form, had no marker to share under. A row of `TestANodeListsForItselfWhereItSeesAnotherTree` took its place.
 
-## Figures
 
-FIGURES
+
 
 ## Newcomers
 
