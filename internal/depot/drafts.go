@@ -32,16 +32,21 @@ func (d *Depot) draft(r *Reading) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	part := d.parts[r.Piece]
-	if r.gapped = len(guessed) > 0 || isMarked(at, part); !r.gapped {
+	if len(guessed) == 0 && (len(part) == 0 || len(d.job.SealPages) == 0) {
 		return
 	}
 	paid := map[int][]byte{}
+	r.gapped = len(guessed) > 0
 	for offset, run := range partRuns(at, part) {
 		for e := range d.job.Layout.ExtentsIn(r.Piece, offset, offset+len(run)) {
+			r.gapped = r.gapped || e.At > 0 && e.Offset > 0 && paid[e.At-d.job.ChunkSize] == nil
 			for chunk := range slices.Chunk(run[e.At-offset:][:e.Size], d.job.ChunkSize) {
 				paid[e.At], e.At = chunk, e.At+len(chunk)
 			}
 		}
+	}
+	if !r.gapped {
+		return
 	}
 	var gaps []dataset.Extent
 	r.part = asRuns(at, nil)

@@ -34,6 +34,7 @@ func TestAKillKeepsTheGapsOfADraftAndNoneOfItsGuesses(t *testing.T) {
 	}
 	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 4, Rule: job.Crash, Files: []dataset.File{{Size: 80, Version: "1"}}})
 	must(err)
+	j.SealPages = make([]dataset.Hash, 1)
 	dir := t.TempDir()
 	// restart returns a depot on a copy of the last one's folder, as a kill would leave that.
 	restart := func(e Earlier) *Depot {
@@ -77,5 +78,21 @@ func TestAKillKeepsTheGapsOfADraftAndNoneOfItsGuesses(t *testing.T) {
 	r = begin(restart(nil), 0, 10, 20, 30)
 	if string(r.Data[10:20]) != "the second" || string(r.Data[30:]) != "the fourth" {
 		t.Errorf("the piece begins as %q", r.Data)
+	}
+
+	// Data that looks like the part of a drafted piece is kept as it is, by the unsynced log and by a sync.
+	j.SealPages = nil
+	data := append(appendRun([]byte(runsMark), 30, []byte("forged")), "0123456789"...)
+	for _, keep := range []func(*Depot){(*Depot).LogParts, func(d *Depot) { d.Sync() }} {
+		dir = t.TempDir()
+		d = restart(nil)
+		r = begin(d, 0, 40)
+		for _, arrived := range []int{10, 30} {
+			r.Arrived(copy(r.Data, data[:arrived]))
+			keep(d)
+		}
+		if r = begin(restart(nil), 30, 40); string(r.Data[:30]) != string(data[:30]) {
+			t.Errorf("the piece begins as %q", r.Data)
+		}
 	}
 }

@@ -14,14 +14,12 @@ import (
 // The part of a piece of one file is simply its beginning. The files of a pack arrive side by side, so its part is
 // a series of runs. Each has its offset in the piece and its length, in 4 bytes each, and then whole chunks of one file.
 // The gaps of a drafted piece also arrive side by side. Its part has such runs too, after a mark if it is no pack.
+// So has a beginning that starts with the bytes of that mark, so that no data can be taken for it.
 
-// runsMark ends with the number of the piece's first chunk, so that no data begins with it by accident.
-func runsMark(at dataset.Piece) []byte {
-	return binary.BigEndian.AppendUint64([]byte("\xf3\x1d\x8cmete gaps\x00\x9b\x47\xe2"), uint64(at.FirstChunk))
-}
+const runsMark = "\xf3\x1d\x8cmete gaps\x00\x9b\x47\xe2"
 
 func isMarked(at dataset.Piece, part []byte) bool {
-	return !at.Pack && len(part) > 0 && bytes.HasPrefix(part, runsMark(at))
+	return !at.Pack && bytes.HasPrefix(part, []byte(runsMark))
 }
 
 // asRuns returns a part in the form to which runs can be appended.
@@ -29,7 +27,15 @@ func asRuns(at dataset.Piece, part []byte) []byte {
 	if at.Pack || isMarked(at, part) {
 		return part
 	}
-	return appendRun(runsMark(at), 0, part)
+	return appendRun([]byte(runsMark), 0, part)
+}
+
+// beginning returns the part that has the first bytes of a piece which is no pack.
+func beginning(data []byte) []byte {
+	if bytes.HasPrefix(data, []byte(runsMark)) {
+		return appendRun([]byte(runsMark), 0, data)
+	}
+	return data
 }
 
 func appendRun(part []byte, offset int, data []byte) []byte {
@@ -41,7 +47,7 @@ func partRuns(at dataset.Piece, part []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		rest := part
 		if isMarked(at, part) {
-			rest = part[len(runsMark(at)):]
+			rest = part[len(runsMark):]
 		} else if !at.Pack && len(part) > 0 {
 			yield(0, part)
 			return
@@ -68,7 +74,7 @@ func unfoldPart(at dataset.Piece, part []byte) []byte {
 // wholePart returns the part that has all of a piece.
 func wholePart(layout *dataset.Layout, piece int, data []byte) (part []byte) {
 	if !layout.Piece(piece).Pack {
-		return data
+		return beginning(data)
 	}
 	for e := range layout.Extents(piece) {
 		part = appendRun(part, e.At, e.Of(data))

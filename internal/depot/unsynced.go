@@ -109,7 +109,7 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 	case kind == gapEntry || kind == partEntry && (at.Pack || isMarked(at, part)):
 		d.parts[j.Piece] = appendRun(asRuns(at, part), offset, data)
 	case kind == partEntry && offset <= len(part) && end > len(part):
-		d.parts[j.Piece] = append(part[:offset], data...)
+		d.parts[j.Piece] = beginning(append(part[:offset], data...))
 	}
 }
 

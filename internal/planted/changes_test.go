@@ -6,6 +6,8 @@ var inChanges = []mutant{
 		"seal.TestAPatchThatGivesAnotherListingIsNotBelieved", "the patch was believed"},
 	{"a wrong draft is not read again", "depot/drafts.go", "r != nil && len(r.drafted) > 0", "r != nil && false",
 		"fleettest.TestWrongRunsCostNoMoreThanNone", "does not match the seal"},
+	{"data is taken for the part of a draft", "depot/part.go", "if bytes.HasPrefix(data, []byte(runsMark)) {", "if false {",
+		"depot.TestAKillKeepsTheGapsOfADraftAndNoneOfItsGuesses", "the gaps are"},
 	{"a wrong run makes a piece lost", "protocol/verify/disk.go", "s.lost.Put(i, !s.sought.Has(i))", "s.lost.Add(i)",
 		"fleettest.TestWrongRunsCostNoMoreThanNone", "chunks read: got"},
 	{"a missed night's runs are not followed", "seal/history.go", "m = all.Through(m)", "m = all",

@@ -120,12 +120,11 @@ func (h History) stream(b []byte, nth, stream int, limit int64) []byte {
 	for _, size := range sizes[:stream] {
 		b = b[size:]
 	}
-	plain, _ := inflate(b[:sizes[stream]], limit)
-	return plain
+	return inflate(b[:sizes[stream]], limit)
 }
 
 // patch applies one stream of each of the newest n changes, the oldest first. It returns nil if one of them does not apply.
-func (h History) patch(old, b []byte, n, stream int, limit int64) (_ []byte) {
+func (h History) patch(old, b []byte, n, stream int, limit int64) []byte {
 	for nth := n - 1; nth >= 0 && old != nil; nth-- {
 		old, _ = recipe.Patch(old, h.stream(b, nth, stream, limit), limit)
 	}
@@ -184,7 +183,7 @@ func (t *Trailer) NextListing(old []byte, sealSize int64, chunkSize int, changes
 	} else if len(h.Changes) == 0 {
 		return nil, nil
 	}
-	plain := unzipListing(old, limit)
+	plain := inflate(old, limit)
 	id := uint32(xxh3.Hash(plain))
 	n := 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return c.Listing == id })
 	if n == 0 || !h.has(n, namesStream) || (h.Cost(n, chunkSize)-1)*int64(chunkSize) >= t.index.Listing.Size+t.index.Writes.Size {
@@ -210,22 +209,17 @@ func (t *Trailer) isUnzippedListing(plain []byte) bool {
 	return plain != nil && bytes.Equal(sum[:], t.index.Unzipped) && int64(len(plain)) >= t.index.Writes.Size
 }
 
-// unzipListing returns a listing's entries, and then the times of writing that follow it. It returns nil if the entries are damaged or over limit.
-func unzipListing(b []byte, limit int64) []byte {
-	plain, rest := inflate(b, limit)
-	if plain == nil {
+// inflate unzips the stream with which b begins, and appends what follows it, as the times of writing follow a listing.
+// It returns nil if the stream is damaged or over limit. A first pass finds the size, since a listing may be a peer's largest buffer.
+func inflate(b []byte, limit int64) []byte {
+	zipped := bytes.NewReader(b)
+	size, err := io.Copy(io.Discard, io.LimitReader(flate.NewReader(zipped), limit+1))
+	if err != nil || size > limit {
 		return nil
 	}
-	return append(plain, rest...)
-}
-
-// inflate unzips the stream with which b begins, and returns what follows it too. It returns nil if that is damaged or over limit.
-func inflate(b []byte, limit int64) (plain, rest []byte) {
-	zipped, out := bytes.NewReader(b), bytes.NewBuffer(make([]byte, 0, 3*len(b)+bytes.MinRead))
-	if n, err := out.ReadFrom(io.LimitReader(flate.NewReader(zipped), limit+1)); err != nil || n > limit {
-		return nil, nil
-	}
-	return out.Bytes(), b[len(b)-zipped.Len():]
+	plain := make([]byte, size, size+int64(zipped.Len()))
+	_, _ = io.ReadFull(flate.NewReader(bytes.NewReader(b)), plain) // which has just succeeded
+	return append(plain, b[len(b)-zipped.Len():]...)
 }
 
 func deflate(plain []byte, level int) []byte {

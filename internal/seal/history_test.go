@@ -178,7 +178,7 @@ func TestAPatchThatGivesAnotherListingIsNotBelieved(t *testing.T) {
 	then := firstNight(t, true)
 	now := then.next(t)
 	other := now.next(t)
-	trailer, b := now.withChange([streams][]byte{recipe.Diff(unzipListing(then.listing, maxTextBytes), unzipListing(other.listing, maxTextBytes))})
+	trailer, b := now.withChange([streams][]byte{recipe.Diff(inflate(then.listing, maxTextBytes), inflate(other.listing, maxTextBytes))})
 	if got, _ := trailer.NextListing(then.listing, int64(len(now.seal)), historyChunk, func(int) ([]byte, error) { return b, nil }); got != nil {
 		t.Error("the patch was believed")
 	}
@@ -198,7 +198,7 @@ func FuzzHistory(f *testing.F) {
 	f.Fuzz(func(t *testing.T, names, entries, encodedRuns, zeros []byte) {
 		trailer, b := now.withChange([streams][]byte{names, entries, encodedRuns})
 		got, _ := trailer.NextListing(then.listing, int64(len(now.seal)), historyChunk, func(int) ([]byte, error) { return b, nil })
-		if got != nil && !bytes.Equal(unzipListing(got, maxTextBytes), unzipListing(now.listing, maxTextBytes)) {
+		if got != nil && !bytes.Equal(inflate(got, maxTextBytes), inflate(now.listing, maxTextBytes)) {
 			t.Fatal("a wrong listing was believed")
 		}
 		h := trailer.History()

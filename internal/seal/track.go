@@ -149,7 +149,7 @@ func (h *Hashed) history(plain []byte, zipped int, pages []byte) ([]Change, []by
 	if before == nil {
 		return nil, nil
 	}
-	old := unzipListing(before.listing, maxTextBytes)
+	old := inflate(before.listing, maxTextBytes)
 	if bytes.Equal(old, plain) && bytes.Equal(before.pages, pages) {
 		return before.history.Changes, before.changes
 	}
