@@ -188,15 +188,17 @@ func TestALaterNightCostsWhatChanged(t *testing.T) {
 	}
 }
 
-func TestPeersThatReadEverythingThemselvesBuyOnlyTheChange(t *testing.T) {
+func TestPeersThatReadEverythingThemselvesTakeNoHints(t *testing.T) {
 	runEditor(t, 2, "given", func(e *editor) {
 		direct := []string{"--faults", "byzantine", "--beta", "0.5"}
 		e.release()
 		e.sync(e.Peers, direct...)
-		e.insert("big", 123_456, 20)
+		e.insert("big", 5, 20)
+		e.files["zeros"] = make([]byte, 100*ChunkSize)
 		e.release()
-		data, _ := e.sync(e.Peers, direct...)
-		e.expect("chunks read", data, 2*23)
+		if data, _ := e.sync(e.Peers, direct...); data != 2*(editedChunks+21+100) {
+			e.Errorf("two peers read %d chunks, which is not all of them each", data)
+		}
 	})
 }
 

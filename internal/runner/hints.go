@@ -18,6 +18,9 @@ import (
 // and gives the import the table, if that can be made of the last copy's.
 func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	peer := &t.peer
+	if peer.Job.Rule != job.Seal { // under the direct rule, every byte must be this peer's own read
+		return h
+	}
 	h.Zeros = peer.Zeros()
 	if peer.Policy.Holes = holesOf(peer.Job.Layout, h.Zeros); !peer.HasHistory() || peer.Base == "" {
 		return h
@@ -31,9 +34,8 @@ func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	if !ok {
 		return h
 	}
-	if table, _ := last.Table(); peer.Job.Rule == job.Seal {
-		peer.Policy.LikelyTable = change.Table(table)
-	}
+	table, _ := last.Table() // without it the fleet reads the new one
+	peer.Policy.LikelyTable = change.Table(table)
 	h.Runs = onlyFrom(last, change.Runs)
 	h.Open = func(f runs.File) (draft.OldFile, error) { return disk.OpenPlain(disk.Join(top, f.Name), f.Size) }
 	return h

@@ -125,10 +125,10 @@ func (d *Drafter) Refuses(piece int, root dataset.Hash) bool {
 	return known && sealed != root || d.earlier != nil && d.earlier.Refuses(piece, root)
 }
 
-// MayDraft reports whether there are hints for a piece, and its reader will know if they are wrong. Under the direct rule, it has the table for that.
+// MayDraft reports whether there are hints for a piece, and its reader will know if they are wrong.
 func (d *Drafter) MayDraft(piece int) bool {
 	_, known := d.roots.Load(piece)
-	return known || d.job.Rule == job.Direct && d.hinted(piece) > 0
+	return known
 }
 
 // Draft puts what the hints give of a piece in buf, and returns those parts, which are whole chunks. What cannot be read is left out.
