@@ -49,6 +49,9 @@ version that the seal names. That is wrong only if the vault served another vers
 It buys the first run's reads again, since the second job's publish dropped the facts about other versions. The test's model forgets those reads too, but takes them up again in the rerun.
 A publish now keeps the own reads that a seal's versions name, for a file of the same name and size, and the seed passes.
 
+**Of 650 later seeds, 40002 failed.** Where a job's hash is news, no fact is proof, and each is weighed. A job with no liars then took one peer's word, but not a seal's. That showed only if damage
+kept the whole file from being tried by the hash. A seal's word now counts there too.
+
 **Seed 2331 failed in about one run of three.** A spot check was called off while its request was out, and its answer was thrown away, though the vault had billed it. Such an answer is now kept.
 
 ## What the review found

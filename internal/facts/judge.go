@@ -218,7 +218,7 @@ func (j *Judge) suffices(why *Evidence) bool {
 	case Read:
 		return !Signs(j.job) || j.isSelf(why.Reader)
 	case Told, Summed, Sealed: // where the last two are proof, they are not weighed
-		return why.Kind == Told && Credulous(j.job)
+		return why.Kind != Summed && Credulous(j.job) // a seal's word is as good as a peer's, and a weak checksum's is not
 	case Voted, Unopposed:
 		if Credulous(j.job) {
 			return true
