@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/replica"
 	"mete/internal/status"
 )
 
@@ -95,7 +97,7 @@ func TestAFollowerWaitsForAReleaseThatNobodyKeepsUnlessItMayOverdraw(t *testing.
 	})
 }
 
-// Each lender has damaged another file, and a third has only a part.
+// Each lender has lost another file of the release. A user has written over one of those, and that must not leave the node.
 func TestABorrowerPiecesAReleaseTogetherFromDamagedCopies(t *testing.T) {
 	runReleases(t, 2, nil, func(r releaser) {
 		follower := r.Followers(1)[0]
@@ -107,6 +109,15 @@ func TestABorrowerPiecesAReleaseTogetherFromDamagedCopies(t *testing.T) {
 		follower.Get("--release", "A").AwaitExit(0)
 		if large, _ := os.ReadFile(filepath.Join(follower.Out, "large")); string(large) != string(Chunks(releaseChunks, "A")) {
 			r.Error("the copy is wrong")
+		}
+		version, err := filepath.EvalSymlinks(filepath.Join(r.Peers[0].Out, "releases/A"))
+		r.Must(err)
+		lent, err := replica.OpenLending(version, func() {})
+		r.Must(err)
+		file, _ := dataset.NewIndex(lent.Job().Files).Find("large")
+		piece, _ := lent.Job().Layout.FilePieces(file)
+		if e := lent.Job().Layout.Extent(file, piece); lent.ReadExtent(piece, e, make([]byte, e.Size)) == nil {
+			r.Error("the user's bytes are on loan")
 		}
 		r.expectNoData()
 	})
