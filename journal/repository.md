@@ -98,6 +98,9 @@ The guess had been that all hashing comes before any upload. It does, but the ga
 an object of up to 16 MiB is one request, part buffers are reused, and over plain HTTP the client no longer adds a SHA-256 to its CRC. The last gains nothing over HTTPS.
 The SDK's transfer manager made its own buffers for each object, so S3 now shares Google's loop over parts. Peak memory fell from 330–350 MB to 215 MB for the first row.
 
+A million files were timed again afterwards, on a machine that others were loading. A first `publish` took 33 s and `rclone copy` 82 s, in one run each.
+With 1% changed, three runs took 6.8, 7.1 and 7.7 s, and `rclone sync` 18.3, 17.5 and 16.8 s. Both are slower than the 5.5 and 11.5 s above, and the ratio is 2.2 to 2.7.
+
 ## What a second tester found
 
 A model tester found four faults in the first build. A damaged object was shared by every later release, with no way to mend it, so `--rehash` now reads objects back. One publish under
