@@ -160,3 +160,32 @@ func TestANightWithNoChangeReadsTheCopyOnce(t *testing.T) {
 		t.Errorf("%d pieces were kept, and %d bytes were read of %d", kept, r.fs.read.Load(), len(r.data))
 	}
 }
+
+// A check at the start would lapse during a long download.
+func TestKeptFilesAreReadOnceAndLast(t *testing.T) {
+	t.Parallel()
+	for _, rotten := range []bool{false, true} {
+		out := filepath.Join(t.TempDir(), "out")
+		r := newPassRig(t, out)
+		r.put(0, passPieces)
+		r.publishes()
+		r.disk.Do(step.Drop{Piece: passPieces - 1})
+		r.close()
+
+		r = newPassRig(t, out)
+		if kept := r.disk.KeepIntact(nil).Count(0, passPieces); kept != passPieces/2 || r.fs.read.Load() > 0 {
+			t.Fatalf("%d pieces were kept, and %d bytes were read for that", kept, r.fs.read.Load())
+		} else if saved, err := r.depot.Sync(); len(saved) > 0 || err != nil {
+			t.Fatalf("the pieces %v are called saved, unread (%v)", saved, err)
+		}
+		r.now.Add(int64(time.Hour))
+		if r.put(passPieces/2, passPieces); rotten {
+			r.fs.rotten.Store("a", true)
+			r.refuses("a", 0)
+		}
+		before := r.fs.read.Load()
+		if r.publishes(); r.fs.read.Load()-before != int64(len(r.data)) {
+			t.Errorf("the last pass read %d bytes of %d", r.fs.read.Load()-before, len(r.data))
+		}
+	}
+}

@@ -287,7 +287,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			n.now.Add(int64(time.Second))
 			n.importSecond()
 			c.imported(n)
-			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), false, Past{Untouched: func(file int, now tripwire.Stamp) bool { return file > 0 && n.untouched(file, now) }})
+			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), Past{Untouched: func(file int, now tripwire.Stamp) bool { return file > 0 && n.untouched(file, now) }})
 			for piece := range n.next.roots {
 				if piece == changedPiece {
 					n.next.Stored(piece, n.next.layout.Gather(piece, n.second), nil)

@@ -343,7 +343,8 @@ func TestRecallIsThePassOfACopyThatHasNotChanged(t *testing.T) {
 		recall := func() int {
 			c.Checker.Close()
 			c.Checker = New(c.Config)
-			return c.Recall(t.Context(), c.Synced(), true, Past{Digest: func(file int) (digest.Sum, bool) { return blake3.Sum256(c.truth[file]), known }}).Count(0, c.layout.Pieces())
+			right, _ := c.Recall(t.Context(), c.Synced(), Past{Digest: func(file int) (digest.Sum, bool) { return blake3.Sum256(c.truth[file]), known }})
+			return right.Count(0, c.layout.Pieces())
 		}
 		if right := recall(); right != c.layout.Pieces() || c.repair() != nil || (c.KeptBytes() > 0) != known {
 			t.Errorf("%d pieces were recalled, and the digests of %d bytes", right, c.KeptBytes())
