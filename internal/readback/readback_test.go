@@ -350,6 +350,11 @@ func TestRecallIsThePassOfACopyThatHasNotChanged(t *testing.T) {
 			t.Errorf("%d pieces were recalled, and the digests of %d bytes", right, c.KeptBytes())
 		}
 		c.readOnce()
+		tick()
+		must(t, os.Chmod(c.Path(0), 0o600)) // a false alarm
+		if kept := c.KeptBytes(); c.repair() != nil || c.read.Load() < 300_000 || c.KeptBytes() != kept {
+			t.Errorf("after a false alarm %d bytes were read again, and the digests of %d are kept", c.read.Load(), c.KeptBytes())
+		}
 
 		c.rot(1, 150_000)
 		if right, wrong := recall(), c.repair(); right != c.layout.Pieces()-1 || !slices.Equal(wrong, []int{4}) {
