@@ -223,7 +223,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 	for name, c := range map[string]struct {
 		built, idle, imported, begun func(*twoNights) // each is called at that point, if it is set
 		noFresh                      bool
-		wrong                        []int
+		rewritten, wrong             []int
 		read                         [2]int64 // if nothing is wrong
 	}{
 		"nothing happens": {read: change},
@@ -256,6 +256,8 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			imported: func(n *twoNights) {
 				n.overwrite(n.next.Path(0), 0, n.first.truth[0]...)
 			}},
+		"a write keeps the root, as a crafted change does under the crash rule": {rewritten: []int{2}, wrong: []int{2},
+			imported: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
 		"a piece is wrongly said to be in place": {wrong: []int{2},
 			imported: func(n *twoNights) { n.next.roots[2][0]++ }},
 		"the twin's file is made anew": {wrong: []int{2},
@@ -289,7 +291,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			c.imported(n)
 			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), Past{Untouched: func(file int, now tripwire.Stamp) bool { return file > 0 && n.untouched(file, now) }})
 			for piece := range n.next.roots {
-				if piece == changedPiece {
+				if piece == changedPiece || slices.Contains(c.rewritten, piece) {
 					n.next.Stored(piece, n.next.layout.Gather(piece, n.second), nil)
 				} else {
 					n.next.InPlace(piece)
