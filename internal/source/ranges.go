@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -41,6 +42,11 @@ func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error 
 		r.inWholePacks.Add(int64(len(ranges)))
 		defer r.inWholePacks.Add(-int64(len(ranges)))
 	}
+	// Calls take turns to send their requests. If all packs grew side by side, each would outlast a sync, and be written twice: unfinished, and then in place.
+	r.makeTurn.Do(func() { r.turn = semaphore.NewWeighted(1) })
+	if err := r.turn.Acquire(wanted, 1); err != nil {
+		return err
+	}
 	group, wanted := errgroup.WithContext(wanted)
 	for _, rg := range ranges {
 		if err := r.limiter.Acquire(wanted); err != nil {
@@ -53,6 +59,7 @@ func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error 
 			return r.read(ctx, wanted, rg, m)
 		})
 	}
+	r.turn.Release(1)
 	return group.Wait()
 }
 
