@@ -42,9 +42,8 @@ func signal(c chan<- struct{}) {
 
 // overlap runs from Start until the first Publish.
 func (d *Disk) overlap() {
-	if layout := d.job.Layout; d.cfg.AlwaysOverlap || layout.Bytes() >= max(overlapBytes, int64(len(layout.Files))*overlapFileBytes) {
-		d.checker.Follow(d.ctx, download{d})
-	}
+	layout := d.job.Layout
+	d.checker.Follow(d.ctx, download{d}, d.cfg.AlwaysOverlap || layout.Bytes() >= max(overlapBytes, int64(len(layout.Files))*overlapFileBytes))
 }
 
 // download is the Disk as a readback.Download.
@@ -54,6 +53,8 @@ type download struct{ *Disk }
 func (d download) Remaining() int64 { return max(d.checker.Missing(), d.unhashed.Load()) }
 
 func (d download) Hurry() { signal(d.syncSoon) }
+
+func (d download) Seen(piece int) { d.depot.PassAssumed(piece) }
 
 func (d download) Pause(wait time.Duration) bool {
 	if wait > 0 {

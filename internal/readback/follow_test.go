@@ -39,6 +39,8 @@ func newDownload(t *testing.T) *download {
 func (d *download) Remaining() int64 { return d.Missing() }
 func (d *download) Hurry()           {}
 
+func (d *download) Seen(int) {}
+
 func (d *download) Pause(wait time.Duration) bool {
 	for d.inState(reading) != nil {
 		time.Sleep(100 * time.Microsecond)
@@ -82,7 +84,7 @@ func TestEachByteIsReadOnceWhateverTheLimit(t *testing.T) {
 			if d.arrival = d.evenly(c.passes); c.slowDisk {
 				d.writing = wholePass / time.Duration(d.layout.Pieces())
 			}
-			d.Follow(t.Context(), d)
+			d.Follow(t.Context(), d, true)
 			early := d.copies()
 			// A piece that is read by itself costs the rest of its first and last blocks too, which is a twelfth more here.
 			if wrong := d.repair(); wrong != nil || d.copies() > 1.15 || d.copies()-early > c.after {
@@ -112,7 +114,7 @@ func TestRotWhileTheDownloadStallsIsFound(t *testing.T) {
 					d.rot(0, d.layout.Piece(last-2).Offset+10_000)
 				}
 			}
-			d.Follow(t.Context(), d)
+			d.Follow(t.Context(), d, true)
 			if d.below.Load() == nil || d.copies() > 2.2 {
 				t.Errorf("the stall cost %.2f copies of reads, and rot was planted: %t", d.copies(), d.below.Load() != nil)
 			}
