@@ -52,7 +52,7 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 				d.Hurry()
 			}
 			c.mu.Lock()
-			c.expire(c.History.clock.now() + left - life/8*7) // which leaves some time for Finish
+			c.expire(c.History.clock.now() - life/8*7) // a little early, which leaves some time for Finish
 			pause = min(max(c.speed.timeFor(c.total)/64, leastPause), longestPause)
 			c.mu.Unlock()
 			wanted = c.Disk.Synced()
@@ -114,6 +114,7 @@ type forecast struct {
 	download     Download
 	older, newer mark
 	moved        mark // when the remainder last changed
+	reading      bool
 	begun        bool
 }
 
@@ -139,11 +140,13 @@ func (f *forecast) due() (left, life time.Duration, due bool) {
 	if now.remaining != f.moved.remaining {
 		f.moved = now
 	}
-	// Where the disk is the limit, each read holds up a write. A pass that began with the download would then take all its life.
 	arrived := f.older.remaining - now.remaining
 	if arrived <= 0 || now.remaining > f.total/3*2 {
+		f.reading = false
 		return 0, life, false
 	}
+	// Where the disk is the limit, the download will end later by as long as the checks take. So they begin with half their life to spare.
 	left = time.Duration(min(float64(now.at-f.older.at)*float64(now.remaining)/float64(arrived), float64(life)))
-	return min(left, life/4*3), life, left <= life/4*3 || probing
+	f.reading = left <= life/2 || f.reading && left < life
+	return left, life, f.reading || probing
 }

@@ -69,21 +69,20 @@ func (d *download) copies() float64 { return float64(d.read.Load()) / float64(d.
 
 func TestEachByteIsReadOnceWhateverTheLimit(t *testing.T) {
 	for name, c := range map[string]struct {
-		passes   float64 // that the link takes
-		slowDisk bool
-		after    float64 // the most copies to read after the download
+		passes float64 // that the link takes
+		disk   float64 // the passes for which the download holds the disk
+		after  float64 // the most copies to read after the download
 	}{
-		"the disk":         {0, true, 1},
-		"the disk, nearly": {1.3, true, 1},
-		"a fast link":      {2, false, 0.1},
-		"a slow link":      {20, false, 0.1},
+		"the disk":                          {0, 1, 1},
+		"the disk, which is the source too": {0, 2, 1},
+		"the disk, nearly":                  {1.3, 1, 1},
+		"a fast link":                       {2, 0, 0.1},
+		"a slow link":                       {20, 0, 0.1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := newDownload(t)
-			if d.arrival = d.evenly(c.passes); c.slowDisk {
-				d.writing = wholePass / time.Duration(d.layout.Pieces())
-			}
+			d.arrival, d.writing = d.evenly(c.passes), d.evenly(c.disk)(1)
 			d.Follow(t.Context(), d, true)
 			early := d.copies()
 			// A piece that is read by itself costs the rest of its first and last blocks too, which is a twelfth more here.
