@@ -20,7 +20,8 @@ Chunks billed to three agents in the outside rig, with 1% changed. The figures o
 
 The last row is the gain of the two patches by themselves: about 630 chunks of listings and 320 of the table. The others are that of runs.
 **Runs do not make a night quick by themselves.** With the twin, the overwritten night took 4.8 s, the scattered one 13.4 s and the inserted one 14.2 s, for floors of 4.0, 4.0 and 11.8.
-The scattered night missed because each piece of 1 MB that has a changed page was read two or three times. That was before the store compared pieces with the old file in the page cache.
+The scattered night missed because each piece of 1 MB that has a changed page was read two or three times. Since the store compares pieces with the old file in the page cache,
+a scattered night of 300 MB takes 6.3 to 6.9 s for a floor of 2.4, and still reads 730 to 760 MB.
 
 Real formats, with three `get`s. zsync's figure is one node's traffic, times three.
 
@@ -53,7 +54,7 @@ A peer takes about 1.5 s to patch and check a listing of a million files, where 
 
 ## Fingerprints: blocks and anchors, not content-defined chunks
 
-The plan was to cut files where the content says, with a library. go-cdc-chunkers 1.1.0 ran at 570 to 1,350 MB/s on one core, with XXH3 of each chunk, which would have about tripled the processor time of a first seal.
+The plan was to cut files where the content says, with a library. go-cdc-chunkers 1.1.0 ran at 570 to 1,350 MB/s on one core, with XXH3 of each chunk, which would have at least doubled the processor time of a first seal.
 The publisher has all the new bytes, so only the old side needs fingerprints, and those can be of fixed blocks, as in rsync. rsync's rolling search is slow on new data, so each fourth block also has
 one content-defined anchor, of the kind that deltas already use. `BenchmarkScan` gives 6,900 MB/s for a first seal, 5,600 for a file that has moved, and 1,400 for one that is all new.
 
@@ -77,6 +78,7 @@ Blocks also divide chunks, so an edit in place costs exactly the chunks that it 
 - **Saving the beginning of a drafted piece saved its guesses too.** If they were wrong, and the hints were gone after a restart, the run blamed the seal. Only bought bytes are saved now.
   The mark for such a part was at first one that data could have begun with.
 - **The direct rule first took hints.** A model tester found that a later job then bought saved chunks again, since they were no reads of that peer's. It takes none now.
+- Turning off read-ahead on the old file cut that night's reads from 726 to 678 MB, but an insertion's rose from 879 to 1,074, in one run each. It was left on.
 - After a tiny change the reader was done before anybody asked for its piece, had let go of the old file, and sent the piece whole. It now opens the edited files before it publishes.
 
 ## Tests that changed
@@ -85,6 +87,7 @@ Blocks also divide chunks, so an edit in place costs exactly the chunks that it 
 |---|---|---|
 | `seal-reuse.txtar`: `cmp s fresh` | `cmp` up to the trailer, and `seal.TestASealThatTakesHashesFromTheLastIsTheSameAsOneThatReadsEveryFile` | A reused seal has a history, which a fresh one lacks |
 | `store.FuzzEntries`: a part is no longer than its piece | It may have a run's head for each chunk | The part of a drafted piece has runs, as a pack's does |
+| `TestPeersThatReadEverythingThemselvesBuyOnlyTheChange` | `TestPeersThatReadEverythingThemselvesTakeNoHints` | The direct rule takes no hints |
 | `TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten` asked the memo | It asks `seal.Hash`, and expects the same | The memo has moved to package seal |
 
 ## Not done

@@ -407,7 +407,7 @@ func TestTheMemoSparesOnlyFilesThatNobodyCanHaveWritten(t *testing.T) {
 	subject, spared := tree.subject, ""
 	subject.ChunkSize, subject.PieceChunks = s.list.Cut.ChunkSize, s.list.Cut.PieceSize/s.list.Cut.ChunkSize
 	subject.Spared = func(f dataset.File) { spared += f.Name + " " }
-	_, err = seal.Hash(subject, func(f dataset.File) (io.ReadCloser, error) { return tree.folder.Open(f.Name) })
+	_, err = seal.Hash(subject, func(f dataset.File) (io.ReadCloser, error) { return tree.folder.Open(t.Context(), f.Name) })
 	must(t, err)
 	second, err := r.Publish(t.Context(), o)
 	if h.checkWhole(); err != nil || spared != "kept small " {

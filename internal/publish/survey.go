@@ -130,11 +130,11 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 	step := r.Progress.begin("reading", t.release.Bytes)
 	t.subject.Spared = func(f dataset.File) { step.Done.Add(f.Size) }
 	t.Hashed, err = seal.Hash(t.subject, func(f dataset.File) (io.ReadCloser, error) {
-		file, err := t.folder.Open(f.Name)
+		file, err := t.folder.Open(ctx, f.Name)
 		if err != nil {
 			return nil, err
 		}
-		return &watched{file, ctx, step}, nil
+		return &watched{file, step}, nil
 	})
 	if err != nil {
 		return err
@@ -180,17 +180,13 @@ func (t *tree) private() string {
 	return ""
 }
 
-// A watched file counts what is read of it, and fails once its context has ended.
+// A watched file counts what is read of it.
 type watched struct {
 	*seal.OpenFile
-	ctx  context.Context
 	step *Step
 }
 
 func (w *watched) Read(buf []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
 	n, err := w.OpenFile.Read(buf)
 	w.step.Done.Add(int64(n))
 	return n, err

@@ -52,7 +52,7 @@ func (r *Repository) uploadObject(ctx context.Context, t *tree, l layout, o obje
 	size, name := o.key.Size(), func(m member) string { return t.Files[l.from[m.sum]].Name }
 	body := &objectBody{left: size, step: step}
 	if first := o.members[0]; first.size >= smallFile {
-		file, err := t.folder.Open(name(first))
+		file, err := t.folder.Open(ctx, name(first))
 		if err != nil {
 			return err
 		}
@@ -61,8 +61,8 @@ func (r *Repository) uploadObject(ctx context.Context, t *tree, l layout, o obje
 	} else {
 		bundle := make([]byte, size)
 		for _, m := range o.members {
-			if err := t.readWhole(name(m), bundle[m.offset:][:m.size], m.sum); err != nil || ctx.Err() != nil {
-				return errors.Join(err, ctx.Err())
+			if err := t.readWhole(ctx, name(m), bundle[m.offset:][:m.size], m.sum); err != nil {
+				return err
 			}
 		}
 		body.from = bytes.NewReader(bundle)
@@ -79,8 +79,8 @@ func (r *Repository) uploadObject(ctx context.Context, t *tree, l layout, o obje
 	}
 }
 
-func (t *tree) readWhole(name string, buf []byte, want digest.Sum) error {
-	file, err := t.folder.Open(name)
+func (t *tree) readWhole(ctx context.Context, name string, buf []byte, want digest.Sum) error {
+	file, err := t.folder.Open(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func sealOffline(t *testing.T, root string, o ScanOptions) []byte {
 	s.Notes, s.Listed, err = folder.OfflineNotes()
 	must(t, err)
 	var b bytes.Buffer
-	must(t, Write(&b, s, func(f dataset.File) (io.ReadCloser, error) { return folder.Open(f.Name) }))
+	must(t, Write(&b, s, func(f dataset.File) (io.ReadCloser, error) { return folder.Open(t.Context(), f.Name) }))
 	return b.Bytes()
 }
 

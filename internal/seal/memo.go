@@ -67,14 +67,14 @@ func (m *Memo) piecesAt(at int) []byte {
 }
 
 // status returns how one of Files stood when it was scanned, and the memo's key for that.
-func (h *Hashed) status(file int) (Status, xxh3.Uint128) {
+func (h *Hashed) status(file int) (observation, xxh3.Uint128) {
 	var room [256]byte
 	name, b := h.Files[file].Name, room[:0]
 	seen, _ := h.subject.Folder.follow(name) // which has been done before
 	for _, n := range []uint64{seen.Inode, uint64(seen.Size), uint64(seen.Modified), uint64(seen.Changed)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	return seen.Status, xxh3.Hash128(append(b, name...))
+	return seen, xxh3.Hash128(append(b, name...))
 }
 
 // recall fills in a file's hashes for the table and its digest, and reports whether the memo had them.

@@ -21,13 +21,8 @@ import (
 
 // An observation is what Scan saw of an entry.
 type observation struct {
-	name string
-	mode fs.FileMode
-	Status
-}
-
-// A Status is how an entry stood when it was scanned.
-type Status struct {
+	name           string
+	mode           fs.FileMode
 	Size, Modified int64
 	// Changed and Inode are set for a plain file, since copying tools set its mtime back.
 	Changed int64
@@ -35,7 +30,7 @@ type Status struct {
 }
 
 func observe(name string, st *unix.Stat_t) observation {
-	e := observation{name, fs.FileMode(st.Mode).Perm(), Status{Size: st.Size, Modified: dataset.ModTimeOf(time.Unix(st.Mtim.Unix()))}}
+	e := observation{name: name, mode: fs.FileMode(st.Mode).Perm(), Size: st.Size, Modified: dataset.ModTimeOf(time.Unix(st.Mtim.Unix()))}
 	switch st.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		e.Changed, e.Inode = st.Ctim.Nano(), st.Ino
@@ -162,13 +157,14 @@ func (w *walked) count() int {
 
 // An OpenFile is one of a Folder's. It is a bare descriptor, as an os.File would cost a small file more than its bytes do.
 type OpenFile struct {
+	ctx  context.Context // once that has ended, reads fail
 	fd   int
 	path string
 }
 
 // Open returns the publisher's own bytes of a file.
-func (f *Folder) Open(name string) (*OpenFile, error) {
-	file := &OpenFile{path: f.path(name)}
+func (f *Folder) Open(ctx context.Context, name string) (*OpenFile, error) {
+	file := &OpenFile{ctx: ctx, path: f.path(name)}
 	err := uninterrupted(func() (err error) {
 		file.fd, err = unix.Open(file.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		return err
@@ -186,6 +182,9 @@ func (f *OpenFile) Name() string { return f.path }
 func (f *OpenFile) Fd() int { return f.fd }
 
 func (f *OpenFile) Read(buf []byte) (n int, err error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
 	err = uninterrupted(func() (err error) {
 		n, err = unix.Read(f.fd, buf)
 		return err
