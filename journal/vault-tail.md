@@ -38,3 +38,24 @@ and also requires the next request to be prompt.
 
 At first these requests had only the 0.25 s of a read, and a first listing could be repeated on suspicion. A busy machine then made needless repeats, and a listing that was merely
 slow was asked for twice. So they may take a second, and only a `HEAD` is repeated on suspicion.
+
+## Outages and the scheduler
+
+With scheduling by deadline, the brown-out became dear: the worst peer read 1.21 to 1.26 shares and the fleet 1.10 to 1.16 copies, in four runs. Members that were turned away
+looked late, and handed their reads to others that were no better off. Members that were still listing were taken for dead. With delegation switched off the fleet still read 1.03 and 1.12 copies.
+So the core is now told of an outage. Having only the helpers refuse brought the fleet to 1.00 copies, but left the worst peer at 1.01 to 1.23 shares, since a member that has just started has seen no outage.
+Having the late member wait for evidence too brought that to 0.71.
+
+## Results
+
+These are from the outside harness, with 24 peers on four shared cores and new seeds. Times are in floors.
+
+| Night | a45b5564 | Now |
+|---|---|---|
+| `vault-long-tail` | 2.21, 2.23, 2.62 | 1.19 to 1.25 in seven runs; 1.00 copies |
+| The same, but 1% of answers drip | 2.28 | 1.20 |
+| `vault-brown-out`, where 1.85 and 2 s are allowed | 2.04, 2.07 | 1.83 to 1.87 in six runs, and 2.00 in a seventh, which missed; 0.71 shares |
+| No fault | 1.07; 1.00 copies | 1.09; 1.00 copies |
+
+By themselves, before the scheduler changed, repeats gave 1.27 on the first night, and the scout gave 1.77 and 1.80 on the brown-out. The seven brown-outs ran three or four at a time.
+The cause of the miss was not found. In three other runs every peer had started within 0.7 s of the vault's return.

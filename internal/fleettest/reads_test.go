@@ -2,12 +2,14 @@ package fleettest
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -207,4 +209,28 @@ func TestAnOvertakenReleaseIsFinishedUnlessItIsRolledBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The members that get through early must not take over from those that are still turned away.
+func TestABrownOutCostsLittleTimeAndFewReads(t *testing.T) {
+	Run(t, 9, func(f *Fleet) {
+		const chunks, share, brownOut = 576, 91, 15 * time.Second
+		f.Vault.Put("", Chunks(chunks, "f"))
+		var requests atomic.Int64
+		began := time.Now()
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			reader, _, _ := r.BasicAuth()
+			if time.Since(began) < brownOut && (reader == "p0" || r.Header.Get("Range") != "" && requests.Add(1)%10 != 0) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		f.Peers.Get()
+		f.Peers.AwaitDone()
+		bill := f.Vault.TakeBill()
+		if took, most := time.Since(began), slices.Max(slices.Collect(maps.Values(bill.ByReader))); took > brownOut+4*time.Second || bill.Total > chunks*21/20 || most > share {
+			f.Errorf("it took %v, and the members read %v", took, bill.ByReader)
+		}
+	})
 }

@@ -46,6 +46,7 @@ type Reads interface {
 
 	Count() int64
 	Arrivals() int64
+	Outage() bool
 	Trouble() string
 	HeldByDisk() bool
 	StopIfUnreadable(waits func() bool)

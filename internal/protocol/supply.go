@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"mete/internal/protocol/budget"
+	"mete/internal/protocol/step"
 )
 
 // dryAfter is how long a node's reads may bring no chunk before it stops defending its seat.
@@ -17,17 +18,18 @@ const lentFor = 5 * time.Second
 type supply struct {
 	patience    time.Duration // the operator's
 	arrivals    int64         // as of the last step.Tick
+	outage      bool          // likewise
 	now, flowed time.Duration // flowed is when the vault last sent something, or owed nothing
 	lent        time.Duration // until when a loan keeps it from a seat
 	capped      bool          // it is at --max-reads
 }
 
-func (s *supply) tick(now time.Duration, arrivals int64, b *budget.Budget) {
+func (s *supply) tick(now time.Duration, e step.Tick, b *budget.Budget) {
 	idle := len(b.Reads()) == 0 && b.HasRoom()
-	if idle || arrivals != s.arrivals {
+	if idle || e.Arrivals != s.arrivals {
 		s.flowed = now
 	}
-	s.now, s.arrivals, s.capped = now, arrivals, idle && b.Capped()
+	s.now, s.arrivals, s.outage, s.capped = now, e.Arrivals, e.Outage, idle && b.Capped()
 }
 
 func (s *supply) fed() bool { return s.now < s.lent }

@@ -40,7 +40,7 @@ func (a *Advisor) Hold(hold bool) { a.held = hold }
 
 // Shed gives up as many as count of the least urgent duties, and returns their pieces. They come back if this peer stalls.
 func (a *Advisor) Shed(count int) (pieces []int) {
-	for last := len(a.queue) - 1; last >= 0 && len(pieces) < count && a.stall == 0; last-- {
+	for last := len(a.queue) - 1; last >= 0 && len(pieces) < count && a.maySpare(); last-- {
 		d := a.queue[last]
 		if d.spare || a.View.Kind(d.piece) != verify.Single {
 			break
@@ -56,7 +56,7 @@ func (a *Advisor) Shed(count int) (pieces []int) {
 // ShedBegun is Shed for reads that are under way. Those go on until a copy comes.
 func (a *Advisor) ShedBegun(count int) (pieces []int) {
 	for _, i := range slices.Backward(a.Account.Reads()) {
-		if len(pieces) < count && a.stall == 0 && a.giveUp(i) {
+		if len(pieces) < count && a.maySpare() && a.giveUp(i) {
 			pieces = append(pieces, i)
 		}
 	}
@@ -89,7 +89,7 @@ func (a *Advisor) Reclaim(pieces []int) {
 // roomToAdopt is how many more pieces this peer may adopt: what its credit covers beyond its duties.
 // Where peers may lie it is a quarter of a share at most, which leaves enough for a job with all f dead.
 func (a *Advisor) roomToAdopt() float64 {
-	if a.job.Rule.Signed() || !a.started {
+	if a.job.Rule.Signed() || !a.started || a.outage {
 		return 0
 	}
 	each := float64(a.job.Layout.Chunks()) / float64(a.View.Pieces())

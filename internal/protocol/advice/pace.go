@@ -17,7 +17,21 @@ type pace struct {
 
 	arrivals  []time.Duration // when each peer was first heard of, in order
 	gathering bool            // they are still coming
+	outage    bool            // see SetOutage
 }
+
+// SetOutage says whether the vault is turning this peer away. It then most likely does so to all, and members that are
+// late or have yet to start are not at fault. So this peer presumes no absent member dead, and takes on nobody's reads.
+func (a *Advisor) SetOutage(outage bool) { a.outage = outage }
+
+// maySpare reports whether this peer may hand reads on. In an outage the others must have shown that they can read, by sending a quarter of what it lacked.
+func (a *Advisor) maySpare() bool {
+	p := a.View.Progress()
+	return a.stall == 0 && (!a.outage || 3*p.FromPeers > a.job.Layout.Bytes()-p.HeldBytes)
+}
+
+// SetOutage does nothing, as a follower does not read.
+func (f *Follower) SetOutage(bool) {}
 
 // patience is how long another peer may lag: what the operator allows, but long enough
 // to count in, and for word of it to come.
@@ -54,7 +68,7 @@ func (a *Advisor) countArrivals() {
 	// one at which the whole fleet would come in six patiences.
 	lately := min(a.now, a.Patience) / 2
 	before, _ := slices.BinarySearch(a.arrivals, a.now-lately)
-	a.gathering = heard < k && time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately
+	a.gathering = heard < k && (a.outage || time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately)
 }
 
 // teamsAtWork reports whether this peer is in no team, and some honest member of one is still signing.

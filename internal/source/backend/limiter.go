@@ -36,6 +36,9 @@ type Limiter struct {
 	refused  bool // some request has failed, so the bound rises only slowly
 	answered int  // requests in a row
 
+	failing float64   // the part of the last few requests that were turned away
+	ailed   time.Time // when that was last seen to be most of them
+
 	resting []chan struct{} // the requests that may be repeated early, oldest first; see rest
 	scouted time.Time       // when one last was, without an answer to go by
 }
@@ -82,6 +85,16 @@ func (l *Limiter) Exceeded() bool {
 	return float64(l.out) > Concurrency+l.change
 }
 
+// aftermath is how long after an outage other readers may still be finding out that it is over.
+const aftermath = 3 * time.Second
+
+// Outage reports whether the vault turns most requests away, or has only just stopped doing so.
+func (l *Limiter) Outage() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failing > 0.5 && l.out > 0 || time.Since(l.ailed) < aftermath
+}
+
 // Release gives a place back.
 func (l *Limiter) Release() { l.update(func() { l.out-- }) }
 
@@ -92,6 +105,12 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 			l.quickest = wait
 		} else if err == nil && l.change == 0 && wait > slowAnswer*l.quickest && wait < longQueue {
 			l.quickest += wait / 64 // so few requests cause no such queue; the quickest answer may have come from a cache
+		}
+		if l.failing *= 0.75; turnedAway(err) {
+			l.failing += 0.25
+		}
+		if l.failing > 0.5 {
+			l.ailed = time.Now()
 		}
 		if l.answered++; err != nil {
 			l.answered = 0
