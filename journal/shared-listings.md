@@ -28,6 +28,19 @@ night when neither has changed. Each node then walks as it did before. The rule 
 
 
 
+## Figures
+
+Each is of one run, on three cores of a busy machine, with a marker and `--faults crash`. Every copy was compared with the source.
+
+| Case | a45b5564 | Now |
+|---|--:|--:|
+| 16 agents, 300 folders, `mete vault`: requests for one changed file | 9,740, as reported | 825 |
+| 32 `get`s, 540 folders, nginx at 1,000 requests a second: first copy | 75,701 requests, 77.2 s | 12,050, 14.0 s |
+| The same, one changed file | 73,737, 74.6 s | 6,460, 10.3 s |
+| The same, no change | 49,065, 50.1 s | 50,268, 50.7 s |
+
+One lister would need about 2,000 requests there. The rest were not traced; processes that start seconds apart make several listers.
+No rival shares a listing, and none was run. The 22 outside checks of missing files and blended releases all hold.
 
 ## Newcomers
 
