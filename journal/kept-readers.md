@@ -43,3 +43,20 @@ So such a read now waits for a peer's copy.
 The second attempt gave a version up once more than f members were suspect. With four agents and a release every 3 s, two runs in eight took over 60 releases to switch.
 A brief false suspicion split the fleet, and each lone agent then held its own version for a patience, always out of step with the others. Now an agent holds a version only if k−f members
 have shown up in it. The others follow each release at once, and so meet again.
+
+## Results
+
+| Change in mid-sync | Before | Now |
+|---|---|---|
+| A release of 1 kB among 16 real agents, in copies | 1.49 to 1.64 with a45b5564 | 1.00, in two runs |
+| The same among 12 agents in one process, as the part that is read again | 94%, in one run with four times the data | 0.5% |
+| One of those 12 leaves the roster, which alone costs 8% | 89%, likewise | 27% to 29% |
+| A fifth of the files replaced every few seconds, 4 agents | No switch in 30 releases | All had switched within 12 releases, in 14 runs |
+
+A new member was measured only by the deal's own tests, and not with real processes.
+
+## What remains
+
+- When the fleet's size changes the size of a piece, all readers are dealt again. Keys by byte offset would keep about two thirds of them.
+- Pieces that were delegated, or taken over from a dead member, go back to their first reader in the next job. A node could tell its neighbours what it holds before they read.
+- Pieces that were moved by a change of the roster are bought again even if their last reader still has them.
