@@ -22,6 +22,9 @@ The last row is the gain of the two patches by themselves: about 630 chunks of l
 **Runs do not make a night quick by themselves.** With the twin, the overwritten night took 4.8 s, the scattered one 13.4 s and the inserted one 14.2 s, for floors of 4.0, 4.0 and 11.8.
 The scattered night missed because each piece of 1 MB that has a changed page was read two or three times. Since the store compares pieces with the old file in the page cache,
 a scattered night of 300 MB takes 6.3 to 6.9 s for a floor of 2.4, and still reads 730 to 760 MB.
+On XFS with seed 23, the three nights of 500 MB took 4.6, 12.8 and 12.2 s, for floors of 4.0, 4.0 and 11.2. They cost 516, 1,193 and 520 chunks, for 510, 1,102 and 509.
+
+Thirty nights of random edits to a plain and a sparse file, on ext4, all ended exact. Each had four kills, and about a third followed a missed release.
 
 Real formats, with three `get`s. zsync's figure is one node's traffic, times three.
 
@@ -94,4 +97,5 @@ Blocks also divide chunks, so an edit in place costs exactly the chunks that it 
 
 - `mete publish` uploads all of a changed file. The next step is to copy its runs inside the store, with `UploadPartCopy` or a clone.
 - No night was run at 40 GB, or with a million files. Only their sealing and patching were.
-- A reader could take the runs that have not moved from the staged twin, and count that read towards the last pass. That is what is left between the scattered night and its floor.
+- A reader could take the runs that have not moved from the staged twin, and count that read towards the last pass. Today the reader of a piece reads its old bytes up to three times: to draft it, to compare it with the twin, and to encode it.
+  That, and pieces of 1 MB, are what is left between the scattered night and its floor.
