@@ -18,7 +18,26 @@ took 14 s where reading it once takes 4, and 100,000 small files took 50 s.
 
 ## Figures
 
-Three agents, each on a throttled disk of its own, with 300 MB and a seal: 1% overwritten took 3.2 s on ext4 and 3.1 on XFS, where one reading takes 2.4.
+Three agents with a seal and `--keep 2 --hard-links` each had a disk of 125 MB/s and 3,000 operations a second, with a cold cache. They shared four cores of a loaded machine.
+Each figure is one run, in seconds, and every copy was exact. The floor is one reading of the copy, and the writes that the change forces. The seal's runs and the new checker are in these figures too.
+
+| Night | Floor | a45b5564, ext4 | Now, ext4 | Now, XFS | MB written, before and now |
+|---|--:|--:|--:|--:|--:|
+| 500 MB, first | 8.0 | 10.0 | 11.0 | 9.6 | 541; 521 |
+| 1% overwritten | 4.0 | 14.9 | 4.8 | 4.7 | 508; 9 |
+| 1% appended | 4.1 | 14.0–14.3 ¹ | 4.7 | 4.6 | now 9 |
+| 1% inserted | 12.1 | 19.9–21.2 ¹ | 12.9 | 13.1 | 521; 514 |
+| 1% of the pages of 400 MB | 3.2 | 25–26 for 500 MB ¹ | | 8.5 ² | now 9 |
+| 2 of 200 files replaced | 6.8 | 9.0 ¹ | 7.5 | 7.4 | now 15 |
+| 1% of 100,000 small files | 6.1 | 50–57 ¹ | 37 ² | | 353; 434 |
+
+1. From earlier runs on other seeds. 2. Before the checker's last change. Of the small files' 37 s, 7 were pruning, after the switch.
+
+On the overwritten night `rsync -c` took 17.2 s. By itself, before the runs and the new checker, the twin took that night from 14 s to 5.7 under `strace`. With no seal, 300 MB took 3.9 s where the floor is 3.2.
+As root with no `--hard-links`, 1% of 30,000 small files took 10.2 s with a twin, and 26.5 s without. Their twin took 100 s to build.
+The first night's 11.0 s misses its target of 10.6. It uses no twin, and earlier runs of a45b5564 took 10.3 to 12.2 s, so one run shows no change either way.
+
+Not measured: 40 GB, the memory for a million files, and a job's share of a throttled disk while a twin is built. An agent peaked at 256 MB with 100,000 files.
 
 ## Wrong guesses, and what failed
 
@@ -39,6 +58,8 @@ The cause was found by reading, and `TestAPartOfAReadGoesWithTheFinishedVersionT
 
 ## Rejected
 
+- *Turning off the kernel's reading ahead in the old file.* Scattered pages read 5% less, and an insertion 20% more, in one run each.
+- *Reporting the switch before the pruning.* That only moved the figure, and scripts look at the kept versions when they see the event.
 - *Hard links in the twin.* They would move a fourth of a small-file night's writes into idle time. But a third name changes what every test of a link count means, as when a chmod is
   followed or an edit is saved from pruning. So the twin has only folders and private files, and a night still makes the links.
 - *Copying every large file where links are allowed.* An unchanged file would then be copied each day only to be dropped for a link.
@@ -50,9 +71,19 @@ The cause was found by reading, and `TestAPartOfAReadGoesWithTheFinishedVersionT
 the read-back 18%, the links 6%, and the receipt, the grants and the record of intact files most of the rest. Those records and the links' inodes are also nearly all of the writes.
 To make that follow the change, the twin must carry the records too: a log of facts that is copied while idle and only added to, and tables whose unchanged pages are shared. The links would then be worth moving as well.
 
-**The archive of jobs, second copies and standbys remain,** so `store`, `replica`, `depot` and `facts` have grown to about 18,200 lines, against a goal of 14,970. The twin replaced none of them: it holds a published
+**A night of small files reads most of the copy twice.** Unchanged packs are read as the node starts, and those checks have lapsed by the time that the rest is done. They should be taken unread, as changed packs are.
+That would save about 470 MB and 4 s for 100,000 files.
+
+**Scattered pages cost a second reading of each piece that they touch,** since only the whole piece has a hash. That was about two thirds of the file.
+
+**The archive of jobs, second copies and standbys remain,** so `store`, `replica`, `depot` and `facts` have grown to about 18,400 lines, against a goal of 14,970. The twin replaced none of them: it holds a published
 version's bytes, and the archive holds those of unfinished jobs. By reading, [the five steps](facts.md#what-is-left-one-staging-folder) would remove about 900 lines once a side folder and a reader of old archives are paid for.
 
 **A job that is restarted has no claims** for the pieces that it had not recorded. It reads each from the last copy and compares it, but still writes only what differs.
 
 **An agent can remove only its own process's twins.** Another agent on the same disk removes its twin within seconds of finding under a tenth of the disk free, which may be after the first has pruned by age.
+
+## Tests that changed
+
+`TestOwnReadsUnderAnOfflineSealOutlastAJobWithNone` expected a known bug. That is mended, so its seed is now a row of `TestSequencesThatOnceBoughtAChunkAgain`, under the full rule.
+The planted bug "no deltas of packs after done" was aimed at the new form of a pack's delta.
