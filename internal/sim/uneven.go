@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -39,6 +40,11 @@ func DrawUneven(seed uint64, fleet int) Config {
 		c.VaultRates[peer] = c.VaultRate / oneOf(d, 1, 10.0)
 		c.Changes = append(c.Changes, SpeedChange{At: d.upTo(5 * time.Second), Peer: d.IntN(c.Peers), By: oneOf(d, 0.25, 4)})
 	}
+	slowest := slices.Min(slices.Collect(maps.Values(c.Downlinks)))
+	for _, change := range c.Changes {
+		slowest *= min(change.By, 1)
+	}
+	c.Limit += 2 * time.Duration(float64(c.Files[0].Size) / slowest * float64(time.Second)) // one copy alone can take half of that
 	stage, err := c.Stage()
 	must(err)
 	if d.faulty(&c, stage.Job); len(c.Liars) > 0 && !d.oneIn(4) {
