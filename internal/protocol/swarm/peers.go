@@ -158,9 +158,12 @@ func (s *Swarm) bestStranger() (best int, speed float64) {
 // preferFaster moves a member to the front of an export ring, if it was heard to be clearly faster than the importer.
 func (s *Swarm) preferFaster(r ring, l *link) {
 	best, speed, equals := -1, min(l.up, l.down), 0
+	better := func(c *contact) bool { // one that has not found its limit may only be held back by this importer
+		return slower(min(l.up, l.down), c.speed) || !c.limited && c.speed > 1.1*min(l.up, l.down)
+	}
 	for at, peer := range r.peers {
 		c := &s.contacts[peer]
-		if s.now-c.speedAt > hearsayLasts || !slower(min(l.up, l.down), c.speed) || s.now < c.shunned || s.unwelcome(peer) || s.advice.Suspect(peer) {
+		if s.now-c.speedAt > hearsayLasts || !better(c) || s.now < c.shunned || s.unwelcome(peer) || s.advice.Suspect(peer) {
 			continue
 		}
 		if slower(speed, c.speed) {

@@ -85,6 +85,10 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	v.uneven = v.uneven || ranked
 	v.feeding = slices.ContainsFunc(s.links, func(l *link) bool { return l.dependent && s.asks(l) }) && !s.view.Complete()
 	slow, behind := s.flow.Full() && slower(own, v.top), s.flow.Full() && s.reading.behind
+	// An equal that has room on its downlink, and yet falls behind, may be held back by this node's queue.
+	slow = slow || v.uneven && s.flow.Full() && slices.ContainsFunc(s.links, func(l *link) bool {
+		return !l.remote() && !l.full && s.asks(l) && 2*l.down > own && -l.stream.lead > s.view.Pieces()/32
+	})
 	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
