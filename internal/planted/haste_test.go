@@ -12,6 +12,10 @@ var inHaste = []mutant{
 		"sim.TestALongPatienceIsWaitedOutThoughAPortRefuses", "that is more than"},
 	{"a liar may spend all of a neighbour's credit", "protocol/advice/delegate.go", "a.job.Share()/4", "a.job.Share()",
 		"protocol.TestALiarCanDelegateOnlyAQuarterOfAShare", "shares more"},
+	{"fast members do not look for each other", "protocol/swarm/rings.go", "\t\ts.tendExtras()\n", "",
+		"sim.TestHealthyNodesStayNearTheirFloors", "that is more than"},
+	{"nobody stays for a member whose call is still open", "protocol/leave/missed.go", "missed.reach == connected", "missed.reach <= connected",
+		"protocol/leave.TestOthersAreAskedToStayForAPartnerThatHasYetToAnswer", "and not for member"},
 	{"a slow member keeps all its reads", "protocol/swarm/swarm.go", "\ts.delegate(elapsed)\n", "",
 		"sim.TestSlowMembersDoNotHoldUpFastOnes", "that is more than"},
 }

@@ -227,7 +227,7 @@ func (a *Advisor) hasRoom() bool {
 func (a *Advisor) PieceRead(i int) {
 	v := a.View
 	a.timeRead(i)
-	if a.reads++; v.Sure(i) {
+	if v.Sure(i) {
 		a.Gossip.Claim(i)
 	}
 	// One reader sends a piece to the other regions: the first that seems alive, or one with news.

@@ -2,7 +2,6 @@ package advice
 
 import (
 	"slices"
-	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/protocol/verify"
@@ -14,9 +13,6 @@ type delegation struct {
 	shed, adopted bitset.Set
 	favours       int  // pieces adopted so far
 	held          bool // see Hold
-
-	reads     int           // pieces read in this run
-	firstRead time.Duration // when the first of those was begun
 }
 
 // Unread is how many pieces this peer has yet to read, or is reading, and has not handed on.

@@ -92,14 +92,12 @@ func (f *Follower) Depth() int     { return 1 }
 
 // The rest implements swarm.Advice.
 
-func (f *Follower) Suspect(int) bool         { return false }
-func (f *Follower) CutOff() bool             { return false }
-func (f *Follower) Stalled() bool            { return false }
-func (f *Follower) Duties() int              { return 0 }
-func (f *Follower) Pullable() bitset.Set     { return f.pullable }
-func (f *Follower) Urgent() bitset.Set       { return f.none }
-func (f *Follower) Excess(time.Duration) int { return 0 }
-func (f *Follower) Shed(int) []int           { return nil }
-func (f *Follower) Reclaim([]int)            {}
-func (f *Follower) Adopt([]int) bool         { return false }
-func (f *Follower) Reading() bool            { return false }
+func (f *Follower) Suspect(int) bool     { return false }
+func (f *Follower) CutOff() bool         { return false }
+func (f *Follower) Stalled() bool        { return false }
+func (f *Follower) Duties() int          { return 0 }
+func (f *Follower) Pullable() bitset.Set { return f.pullable }
+func (f *Follower) Urgent() bitset.Set   { return f.none }
+func (f *Follower) Shed(int) []int       { return nil }
+func (f *Follower) Reclaim([]int)        {}
+func (f *Follower) Adopt([]int) bool     { return false }

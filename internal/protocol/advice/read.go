@@ -108,9 +108,6 @@ func (a *Advisor) lookedAround() bool {
 	case waited < 3*a.patience() && greeting == swarm.AllFinished && !a.View.Complete():
 		return false // liars can say so too, but one honest peer at work ends the wait
 	}
-	if !a.started {
-		a.firstRead = a.now
-	}
 	a.awake, a.started, a.stale, a.led = never, true, true, a.now
 	return true
 }

@@ -22,6 +22,8 @@ const (
 	catchUp = 3 * sliceTime
 	// longestYield is how far other pieces can put off those that yield. So each link gets a few slices a second.
 	longestYield = 300 * time.Millisecond
+	// longestTurn bounds every wait. A turn that is booked stands, though the rate may have been far too low.
+	longestTurn = 2 * time.Second
 )
 
 // Book returns how many of n bytes a link may send next, and after how long. It takes all of them if whole is set.
@@ -33,7 +35,7 @@ func (p *Pacer) Book(now time.Duration, n int, yields, whole bool) (int, time.Du
 		n = min(n, max(int(p.Rate*sliceTime.Seconds()), leastSlice))
 	}
 	took := time.Duration(float64(n) / p.Rate * float64(time.Second))
-	p.first, p.rest = max(p.first, now-catchUp), max(p.rest, now-catchUp)
+	p.first, p.rest = min(max(p.first, now-catchUp), now+longestTurn), min(max(p.rest, now-catchUp), now+longestTurn)
 	if at := p.rest; yields {
 		p.rest += took
 		return n, max(at-now, 0)
