@@ -1,3 +1,109 @@
 # Scheduling by speed and deadline
 
-[Uneven fleets](../docs/design/speeds.md) describes the design. Its measurements follow.
+[Uneven fleets](../docs/design/speeds.md) describes the design. This entry says how it came about.
+
+## The problem
+
+Release a45b5564 took about 1.2 floors on even links, and 1.8 at the median on random uneven fleets of
+5 to 60 nodes. The fastest nodes suffered most. The swarm had a special case for each kind of slowness:
+a race between neighbours, `ample` and `swamped` flags, balancing links, a state machine for thin
+uplinks, and a flag for busy exporters. None of them knew how fast anybody was.
+
+## Method
+
+A **draw** is a random fleet with two to four generations of links, up to ten times apart. By chance it
+also has thin uplinks, a throttled vault, distant regions, thin racks, late nodes, or liars declared.
+A figure is the worst node's time over its own floor, divided by a fluid bound for that fleet.
+
+The simulator gained links that queue as TCP does (`sim/queues.go`), and a draw of real size then takes
+two seconds. On twelve draws of the old code it gave a geometric mean of 2.2, where real processes gave
+2.0. It has no packet loss, and is too hopeful about lossy regions. All tuning was done there, on
+draws 1 to 80. Differences under 0.03 in a mean are noise, and one draw can move by 0.3 after any change.
+
+Real runs had six cores of a machine that others kept 60 to 90% busy, and two fleets ran at once. They
+were stopped when the fastest nodes were done, and the times of the rest were projected from their bytes.
+
+## Results
+
+| Real processes, one run each | Median | Ninth decile | Worst | Most copies read |
+|---|--:|--:|--:|--:|
+| Twelve tuning draws, before | 1.77 | 2.62 | 3.97 | 1.12 |
+| The same, with the first version of this design | 1.28 | 1.47 | 2.46 | 1.05 |
+| Draws 201 to 220, a45b5564, as measured earlier on nine cores | 1.81 | 3.66 | 5.40 | |
+| The same draws, first seen by this design | 1.28 | 1.78 | 3.42 | 1.04 |
+
+The goal was 1.20, 1.5 and 2.0, so **it was missed.** The choice of importers was changed after that
+run. Its worst draws then took 2.06, 1.92, 1.74 and 1.24, from 3.42, 2.18, 1.73 and 1.78. The first three
+have two regions, with few fast nodes in one of them. libtorrent was not run again.
+
+| Real processes, 24 nodes unless said | Before, as measured earlier | Now |
+|---|--:|--:|
+| One region far from the vault | 2.33 | 1.15 |
+| One slow member of six, with 18 followers | 2.0 to 2.1 | 1.38, with 2.4 copies between regions |
+| One member with a slow disk | 1.35 to 1.48 | 1.10 and 1.21. In the first, one helper read 1.01 shares, over that scenario's limit of 1.0 |
+| A hundred newcomers, less 2 s | 1.32 to 1.52 | 1.17 |
+| Nine nodes ten times apart, at up to 625 Mbit/s | | 1.21 |
+
+In the simulator, seven even fleets of 4 to 200 nodes took the same time within 0.01, and read and sent the same.
+
+## What each rule gains
+
+These are simulated draws 1 to 24.
+
+| | Median | Ninth decile | Worst | Geometric mean |
+|---|--:|--:|--:|--:|
+| Before | 1.97 | 3.98 | 5.05 | 2.08 |
+| **All rules** | 1.19 | 1.39 | 1.51 | **1.21** |
+| without links and importers chosen by speed | 1.45 | 3.23 | 4.79 | 1.63 |
+| without a short queue on the way in | 1.35 | 2.49 | 2.66 | 1.41 |
+| without carriers | 1.26 | 1.72 | 3.73 | 1.35 |
+| without the pace for a choked uplink | 1.20 | 1.96 | 2.55 | 1.33 |
+| without delegation | 1.24 | 1.70 | 2.85 | 1.32 |
+| without serving faster neighbours first | 1.21 | 1.39 | 1.50 | 1.21 |
+| with true speeds remembered from the start | 1.16 | 1.29 | 1.49 | 1.17 |
+
+- Serving faster neighbours first was expected to matter most, and **gains nothing** here, nor on 36 more draws. It should go unless real links show otherwise.
+- Two rings within a rack, among liars, took six draws with thin racks from 1.69 to 1.31.
+- Smaller windows on far links, while the downlink has a queue, took fifteen fleets with regions from 1.30 to 1.27.
+- With six members and 18 followers, the mean went from 1.89 to 1.75 once a lame member fed no zone, to 1.57 once
+  first copies went first, and to about 1.3 once followers fetched from other zones.
+
+## What failed
+
+- **Limits in whole pieces, inside the core.** A piece takes a tenth of a second on a slow link, so the queues
+  stayed, and bytes counted as they were handed over overstated an uplink threefold. The mean was 1.43. The pacer
+  in `mesh`, with rates that receivers report, made it 1.32.
+- **Judging a node slow by its rate.** A starved fast node was then served last, and stayed starved. It must have seen its own queue.
+- **Always giving a slow node's reads the whole downlink** gave 1.27, against 1.25 for doing so only when they are behind.
+- **Probing a narrow uplink.** Each overshoot stalled the download for seconds. It is now tried only after 15 s.
+- **Delegation with no answer.** One piece could be lost between two members for seconds. Each batch is now accepted or refused.
+- **An importer as carrier,** for a region with no fast node, took two draws from 1.2 to 1.4. It was not tried on real lossy links.
+- **Letting fast members fetch from other regions as followers do** gained 0.01, and was dropped.
+- **A fleet-wide table of speeds** was not built. Introductions of three neighbours are enough, and do not grow with the fleet.
+
+## The stranded member
+
+An earlier prototype left a wiped member behind in 2 of 30 variations of one test. The cause was not in the
+fast path. A straggler asks a partner to stay for each member that it has found down. If it finished before its
+first call to that member had failed, it asked nobody, and all partners left. The prototype only made stragglers quicker.
+With 10 ms of jitter the released code did the same in 24 of 150 small nights. A member whose call has no outcome yet now counts as missed.
+
+## Tests that changed
+
+| Test | Change | Reason |
+|---|---|---|
+| `sim.TestPeersThatMayLieIgnoreRacksAndKeepTheirRegionWhole` | Its reference night has the same rack labels | Labels now add two rings. `TestAPeerWhoseRackLiesIsNoWorseOff` covers those |
+| `sim.TestHostileFollowersCostLittleTime` | It tries up to four seeds | Seed 1 became quick by luck. Seven of eight still show the open issue |
+| The uplink's tests in `flow` | They use `Steer` and `Pace`, and expect a limit under 0.9 of the rate in place of half | The old state machine is gone |
+| `protocol.TestALiarCanDelegateOnlyAQuarterOfAShare` | The liar says that it is very late | A helper now refuses a member that is not |
+
+Four of the first 3,000 uneven nights ran past the simulator's usual limit of 15 minutes. Each had a link of
+0.5 to 1.5 kB/s, and finished in 1.2 to 2.4 floors. The limit of an uneven night now adds two floors.
+
+## What is left
+
+1. Regions with few fast nodes. Slow members there have no carrier, so their unsent pieces do not count towards their deadline.
+2. A lone fast node that needs all its credit takes 1.4 to 1.7.
+3. `takers.go`, `abreast.go`, `warm.go` and `haste.go` remain. They deal with leeches, memory and timeouts, and not with
+   speed. The pacer could replace the takers' budget, by having a taker's pieces yield.
+4. Queues are judged by thresholds of 4 to 30 ms, which were never tried above 1 Gbit/s.
