@@ -16,9 +16,9 @@ also has thin uplinks, a throttled vault, distant regions, thin racks, late node
 A figure is the worst node's time over its own floor, divided by a fluid bound for that fleet.
 
 The simulator gained links that queue as TCP does (`sim/queues.go`), and a draw of real size then takes
-two seconds. On twelve draws of the old code it gave a geometric mean of 2.2, where real processes gave
+two seconds. On twelve draws of the old code it gave a geometric mean of 2.3, where real processes gave
 2.0. It has no packet loss, and is too hopeful about lossy regions. All tuning was done there, on
-draws 1 to 80. Differences under 0.03 in a mean are noise, and one draw can move by 0.3 after any change.
+draws under 300. Differences under 0.03 in a mean are noise, and one draw can move by 0.3 after any change.
 
 Real runs had six cores of a machine that others kept 60 to 90% busy, and two fleets ran at once. They
 were stopped when the fastest nodes were done, and the times of the rest were projected from their bytes.
