@@ -44,7 +44,7 @@ func DrawUneven(seed uint64, fleet int) Config {
 	for _, change := range c.Changes {
 		slowest *= min(change.By, 1)
 	}
-	c.Limit += 2 * time.Duration(float64(c.Files[0].Size) / slowest * float64(time.Second)) // one copy alone can take half of that
+	c.Limit += 2 * time.Duration(float64(c.Files[0].Size)/slowest*float64(time.Second)) // one copy alone can take half of that
 	stage, err := c.Stage()
 	must(err)
 	if d.faulty(&c, stage.Job); len(c.Liars) > 0 && !d.oneIn(4) {
