@@ -258,6 +258,8 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			}},
 		"a write keeps the root, as a crafted change does under the crash rule": {rewritten: []int{2}, wrong: []int{2},
 			imported: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
+		"a piece arrives whose bytes are in place": {rewritten: []int{2}, read: change,
+			begun: func(n *twoNights) { n.next.Unwritten(2) }},
 		"a piece is wrongly said to be in place": {wrong: []int{2},
 			imported: func(n *twoNights) { n.next.roots[2][0]++ }},
 		"the twin's file is made anew": {wrong: []int{2},
