@@ -39,7 +39,7 @@ have two regions, with few fast nodes in one of them. libtorrent was not run aga
 | Real processes, 24 nodes unless said | Before, as measured earlier | Now |
 |---|--:|--:|
 | One region far from the vault | 2.33 | 1.15 |
-| One slow member of six, with 18 followers | 2.0 to 2.1 | 1.38, with 2.4 copies between regions |
+| One slow member of six, with 18 followers | 2.0 to 2.1 | 1.38 twice, with 2.4 and 2.6 copies between regions |
 | One member with a slow disk | 1.35 to 1.48 | 1.10 and 1.21. In the first, one helper read 1.01 shares, over that scenario's limit of 1.0 |
 | A hundred newcomers, less 2 s | 1.32 to 1.52 | 1.17 |
 | Nine nodes ten times apart, at up to 625 Mbit/s | | 1.21 |
@@ -79,6 +79,7 @@ These are simulated draws 1 to 24.
 - **Delegation with no answer.** One piece could be lost between two members for seconds. Each batch is now accepted or refused.
 - **An importer as carrier,** for a region with no fast node, took two draws from 1.2 to 1.4. It was not tried on real lossy links.
 - **Letting fast members fetch from other regions as followers do** gained 0.01, and was dropped.
+- **Fetching from other zones whenever neighbours run dry** brought 1.7 copies into a zone of 36 followers. In a large zone the rate must now have fallen too, which gives 1.1.
 - **A fleet-wide table of speeds** was not built. Introductions of three neighbours are enough, and do not grow with the fleet.
 
 ## The stranded member
@@ -99,6 +100,7 @@ With 10 ms of jitter the released code did the same in 24 of 150 small nights. A
 
 Four of the first 3,000 uneven nights ran past the simulator's usual limit of 15 minutes. Each had a link of
 0.5 to 1.5 kB/s, and finished in 1.2 to 2.4 floors. The limit of an uneven night now adds two floors.
+After that, 1,800 new uneven nights and 2,000 ordinary ones kept every promise.
 
 ## What is left
 

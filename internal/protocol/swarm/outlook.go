@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/place"
 	"mete/internal/protocol/flow"
 	"mete/internal/protocol/step"
 )
@@ -20,13 +21,16 @@ func (s *Swarm) measureHunger(elapsed time.Duration) {
 	} else {
 		s.starved /= 2
 	}
-	near := s.count(func(l *link) bool { return !l.remote() && l.briefed })
-	dry := s.count(func(l *link) bool { return !l.remote() && l.briefed && l.stream.dry })
+	near := s.count(func(l *link) bool { return l.distance == place.SameRack && l.briefed })
+	dry := s.count(func(l *link) bool { return l.distance == place.SameRack && l.briefed && l.stream.dry })
 	s.dryness += (float64(dry)/float64(max(near, 1)) - s.dryness) * min(elapsed.Seconds()/2, 1)
 }
 
 // underfed reports whether this node is a follower whose zone gains pieces more slowly than it could spread them.
-func (s *Swarm) underfed() bool { return s.view.Follows() && !s.job.Seats && s.dryness > 0.25 }
+// In a small zone, neighbours that run dry show that. In a large one they may only be waiting for a piece to spread, so its rate must have fallen too.
+func (s *Swarm) underfed() bool {
+	return s.view.Follows() && !s.job.Seats && s.dryness > 0.25 && (s.seeker.known() <= roomyLinks || s.pulls.fed < 0.85*s.pulls.bestFed)
+}
 
 // Drained reports whether, where peers may lie, pieces come at half the pace for want of supply: most of the
 // near neighbours that this peer chose are heard on time, and have nothing to give. No cut or queue explains
