@@ -14,6 +14,6 @@ The liars are started again for each move of the pointer, since they play one jo
 - The audit's own mistake: the file that made `--prepare` fail was in only one part of the release, so the follower with the other part rightly switched.
 - Followers whose region held only liars were slow to call another; see [loans](loans.md).
 
-With the first three mended, seeds 0 to 11 passed, and with the last mended, seeds 20 to 29 and 40 to 51.
+With the first three mended, seeds 0 to 11 passed, and with the last mended, seeds 20 to 29, 40 to 51 and 60 to 71.
 
 **What a season does not check:** the bound on reads, which with a quarter of so small a fleet lying is nearly the whole release; `saved` events; power cuts; and fleets with no roster.

@@ -222,3 +222,28 @@ func TestACrowdOfFollowersWithOnePartIsServedPromptly(t *testing.T) {
 		}
 	})
 }
+
+func TestWithNoRosterAWaitCoversPartsAndANodeThatJoinsARollout(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		r, nodes, flags := releaser{Fleet: f}, f.Joiners(6), []string{"--release", "current", "--members", "2", "--every", "2s"}
+		r.publish("A", "A")
+		nodes[:2].Agent(flags...)
+		nodes[2:5].Agent(append(flags, "--include", "/large")...) // these outnumber the nodes that have the whole
+		r.reach("A", nodes[:5]...)
+		r.publish("B", "B", "--no-switch")
+		r.point("B", "--to", "nobody")
+		r.expectKept(nodes[0], "A", "B")
+		r.expectKept(nodes[2], "A", "B")
+		r.Vault.TakeBill()
+		nodes[5].Agent(flags...)
+		r.expectKept(nodes[5], "A", "B")
+		r.point("B")
+		f.Mete("status", "--join", JoinName, "--secret", filepath.Join(f.Dir, "secret"), "--wait", "2m").Await("6 current")
+		for _, p := range nodes {
+			if !isOn(p, "B") {
+				p.fatalf("has yet to switch, and the wait has succeeded")
+			}
+		}
+		r.expectNoData()
+	})
+}
