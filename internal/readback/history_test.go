@@ -101,7 +101,10 @@ func newVersion(t *testing.T, h *History, folder string, truth [][]byte) *versio
 
 // finish returns the wrong pieces. If there are none, it wants the true digests.
 func (v *version) finish() []int {
-	wrong, unread, err := v.Finish(v.t.Context(), true)
+	wrong, unread, err := v.Finish(v.t.Context(), false)
+	if wrong == nil && err == nil {
+		wrong, unread, err = v.Finish(v.t.Context(), true)
+	}
 	must(v.t, err)
 	if sums, ok := v.Digests(v.t.Context()); wrong == nil {
 		for file, truth := range v.truth {
