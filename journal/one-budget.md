@@ -46,4 +46,16 @@ At 275 versions that made 230 MB of garbage for each release, and the collector 
 The same run found that pruning compared each pair of versions from the disk. The switch came 1.8 s after done with 55 versions, and the first 50 releases took 54 s. With each record read once
 they took 26 s, and 400 took 382 s. A sync still takes time in proportion to the versions that are kept.
 
+## Many files
 
+Nothing was changed for these. They come from `bench/many-files.sh` with files of about 100 bytes, one run each, on a machine with a load above 100. A million did not fit.
+
+| Files and peers | Night | a45b5564 | Now |
+|---|---|--:|--:|
+| 400,000, two peers; the new build had a heap sampler | First | 241 MiB, 119 processor s | 246 MiB, 154 s |
+| | 1% changed | 249 MiB, 106 s | 255 MiB, 134 s |
+| 500,000, one peer | First | 241 MiB, 126 s | 242 MiB, 138 s |
+| | 1% changed | cut off; 258 to 276 MiB in its documents | 291 MiB, 113 s |
+
+So the night with changes is higher than the release's, and the goal is missed. In a profile of 400,000 files, the list and its strings had 76 of 126 MiB.
+The importer's arrivals, the journal's records (held twice, in `history.apply` and `ExpectRecords`) and the index of facts had about 6.5 MiB each. Those are the next to cut.
