@@ -35,9 +35,15 @@ Each figure is one run, in seconds, and every copy was exact. The floor is one r
 
 On the overwritten night `rsync -c` took 17.2 s. By itself, before the runs and the new checker, the twin took that night from 14 s to 5.7 under `strace`. With no seal, 300 MB took 3.9 s where the floor is 3.2.
 As root with no `--hard-links`, 1% of 30,000 small files took 10.2 s with a twin, and 26.5 s without. Their twin took 100 s to build.
-The first night's 11.0 s misses its target of 10.6. It uses no twin, and earlier runs of a45b5564 took 10.3 to 12.2 s, so one run shows no change either way.
+The first night's 11.0 s misses its target of 10.6. It uses no twin, and earlier runs of a45b5564 took 10.3 to 12.2 s, and a second run of this build took 10.2 s.
+But its three first nights were billed 53,176, 56,632 and 61,128 chunks, where a45b5564's was billed 50,008. That has not been traced.
 
-Not measured: 40 GB, the memory for a million files, and a job's share of a throttled disk while a twin is built. An agent peaked at 256 MB with 100,000 files.
+While a twin was being built, a program that read the throttled disk got 121 of its 125 MB/s.
+
+**One night is worse than in a45b5564.** A lone `get` with no seal, of 100,000 files with 1% changed, took 21.3 s of processor time against 15.6, wrote 160 MB against 84, and peaked at 280 MB of memory against 227.
+The log of facts is the likely cause, since its import and compaction are about a quarter of the profile.
+
+Not measured: 40 GB, and the memory for a million files. An agent peaked at 256 MB with 100,000 files.
 
 ## Wrong guesses, and what failed
 
