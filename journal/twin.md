@@ -37,6 +37,8 @@ On the overwritten night `rsync -c` took 17.2 s. By itself, before the runs and 
 As root with no `--hard-links`, 1% of 30,000 small files took 10.2 s with a twin, and 26.5 s without. Their twin took 100 s to build.
 The first night's 11.0 s misses its target of 10.6. It uses no twin, and earlier runs of a45b5564 took 10.3 to 12.2 s, and a second run of this build took 10.2 s.
 But its three first nights were billed 53,176, 56,632 and 61,128 chunks, where a45b5564's was billed 50,008. That has not been traced.
+Five first nights on each of the commits just before and just after the twin, run side by side under heavy load, took 10.4 to 16.2 s and 12.1 to 15.5 s. They were billed up to 52,792 and 51,432 chunks.
+So the excess is older than the twin, and the times need a quiet machine.
 
 While a twin was being built, a program that read the throttled disk got 121 of its 125 MB/s.
 
