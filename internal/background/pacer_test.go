@@ -4,13 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 func TestAllIdleWorkTogetherTakesASmallPartOfTheTime(t *testing.T) {
 	for _, workers := range []int{1, 2, 10} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			var pacer Pacer
 			var used atomic.Int64
 			var all sync.WaitGroup
