@@ -59,3 +59,9 @@ These are from the outside harness, with 24 peers on four shared cores and new s
 
 By themselves, before the scheduler changed, repeats gave 1.27 on the first night, and the scout gave 1.77 and 1.80 on the brown-out. The seven brown-outs ran three or four at a time.
 The cause of the miss was not found. In three other runs every peer had started within 0.7 s of the vault's return.
+
+## An open fault: first nights on slow disks
+
+Three peers on disks of 125 MB/s paid for up to 61,128 chunks of 50,000, where a45b5564 paid for 50,008. The repeats are not needed for that: without them one run paid for 54,424.
+With delegation switched off, two runs paid for 50,008. Neither keeping the reads that are under way, nor leaving accepted reads with their helper, removed it.
+The next thing to try is whether a helper's answer waits behind its disk until the request has expired, so that both read.
