@@ -36,15 +36,24 @@ The goal was 1.20, 1.5 and 2.0, so **it was missed.** The choice of importers wa
 run. Its worst draws then took 2.06, 1.92, 1.74 and 1.24, from 3.42, 2.18, 1.73 and 1.78. The first three
 have two regions, with few fast nodes in one of them. libtorrent was not run again.
 
+Fourteen reserved draws were then played to the end on 32 quiet cores, once each. The median went from 1.77 to 1.26.
+Each pair is a45b5564 and then this design: 2.30 and 2.02, 2.47 and 1.39, 2.02 and 1.06, 1.58 and 1.27, 1.46 and 1.25, 1.95 and 1.21, 2.52 and 1.27,
+1.34 and 1.16, 2.51 and 2.04, **1.06 and 1.14**, 1.57 and 1.19, 1.40 and 1.12, 2.36 and 1.31, **1.32 and 1.38**.
+The large even scenarios and those at line rate have no real run with this design.
+
 | Real processes, 24 nodes unless said | Before, as measured earlier | Now |
 |---|--:|--:|
 | One region far from the vault | 2.33 | 1.15 |
 | One slow member of six, with 18 followers | 2.0 to 2.1 | 1.38 twice, with 2.4 and 2.6 copies between regions |
 | One member with a slow disk | 1.35 to 1.48 | 1.10 and 1.21. In the first, one helper read 1.01 shares, over that scenario's limit of 1.0 |
-| A hundred newcomers, less 2 s | 1.32 to 1.52 | 1.17 |
+| A hundred newcomers, less 2 s | 1.32 to 1.52 | 1.17 and, on the final code and busier cores, **1.38**. In that run one of the eight members was still fetching |
 | Nine nodes ten times apart, at up to 625 Mbit/s | | 1.21 |
 
 In the simulator, seven even fleets of 4 to 200 nodes took the same time within 0.01, and read and sent the same.
+
+A simulated night of 10,000 uneven nodes did not end within 30 minutes of one core. With 1,000, the three generations took
+1.12, 1.18 and 1.49 floors at the median, and the fastest 2.50 at worst. Followers that fetch from other zones then sent three times
+the usual between zones. With the limit on large zones, 270 such nodes sent 12.3 copies in place of 9.4, and the fastest took 1.42 in place of 1.59.
 
 ## What each rule gains
 
@@ -80,6 +89,7 @@ These are simulated draws 1 to 24.
 - **An importer as carrier,** for a region with no fast node, took two draws from 1.2 to 1.4. It was not tried on real lossy links.
 - **Letting fast members fetch from other regions as followers do** gained 0.01, and was dropped.
 - **Fetching from other zones whenever neighbours run dry** brought 1.7 copies into a zone of 36 followers. In a large zone the rate must now have fallen too, which gives 1.1.
+- **Delegating among equal, busy disks** read 14 to 19% too much on three nodes, since such disks stall by turns. A member whose disk is busy must now be far behind. Which path paid twice there was not traced.
 - **A fleet-wide table of speeds** was not built. Introductions of three neighbours are enough, and do not grow with the fleet.
 
 ## The stranded member

@@ -85,7 +85,9 @@ func (s *Swarm) priceWith(more int) time.Duration {
 func (s *Swarm) delegate(elapsed time.Duration) {
 	r, horizon, due := &s.reading, s.horizon(), s.due(0)
 	s.reviewFavours()
-	if r.late += elapsed; due <= horizon || s.speeds.top == 0 || s.job.Rule.Signed() {
+	// Busy disks stall by turns. A member that keeps up with the fastest is then no later than its neighbours, whatever they last said.
+	diskSetsPace := s.uplink.writing > diskQueue/4 && 2*s.view.Progress().Held > s.Furthest()
+	if r.late += elapsed; due <= horizon || diskSetsPace || s.speeds.top == 0 || s.job.Rule.Signed() {
 		r.late = 0
 	}
 	if r.late < 3*briskBeat/2+max(s.patience-usualPatience, 0) {
@@ -117,8 +119,9 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 }
 
 // overdue reports whether this member is so late that pieces which it has paid for are worth reading again.
+// Only near the end do they hold anybody up. Before that, a stalled disk or link has time to recover.
 func (s *Swarm) overdue(due time.Duration) bool {
-	return due > 2*s.horizon()+settleIn/2 && s.reading.late > settleIn
+	return due > 2*s.horizon()+settleIn/2 && s.reading.late > settleIn && 4*s.Furthest() > 3*s.view.Pieces()
 }
 
 // giveUpUnsent returns some pieces that have not left this member, and leaves them for another to read and send.
