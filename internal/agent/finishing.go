@@ -46,9 +46,10 @@ type syncProgress struct {
 	gathered time.Time // by when the others should have shown up, as they have had the same import to make
 	done     time.Time // only the main loop uses it
 
-	mu     sync.Mutex
-	held   int64 // bytes, when last asked
-	gained time.Time
+	mu       sync.Mutex
+	held     int64 // bytes, when last asked
+	arrivals int64 // from the vault, likewise
+	gained   time.Time
 }
 
 // watch returns a runner.Start that notes each node on the agent's own host. The jobs of kept releases have other hosts.
@@ -122,13 +123,13 @@ func (a *agent) worthFinishing() bool {
 	return p.node.Status().Needed && time.Since(p.done) < p.done.Sub(p.began)
 }
 
-// gains reports whether the node has all its pieces, or has lately got one and has enough of a fleet to get the rest.
+// gains reports whether the node has all its pieces, or has lately got some data and has enough of a fleet to get the rest.
 func (p *syncProgress) gains() bool {
 	status, now := p.node.Status(), time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if status.HeldBytes != p.held { // it falls when a seal refutes what was taken for unchanged
-		p.held, p.gained = status.HeldBytes, now
+	if arrivals := p.node.Arrivals(); status.HeldBytes != p.held || arrivals != p.arrivals { // HeldBytes falls when a seal refutes what was taken for unchanged
+		p.held, p.arrivals, p.gained = status.HeldBytes, arrivals, now
 	}
 	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < 2*p.patience && (status.Company || now.Before(p.gathered))))
 }

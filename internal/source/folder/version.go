@@ -141,7 +141,19 @@ type File struct {
 }
 
 // ReadAt reads the file only as long as it keeps its version, so that a write in mid-answer cannot put new bytes under an old one.
-func (f *File) ReadAt(b []byte, off int64) (int, error) {
+func (f *File) ReadAt(b []byte, off int64) (n int, err error) {
+	raw, err := f.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	// A read that its caller has left behind can meet Close. Control keeps the descriptor from passing to another file meanwhile.
+	if closed := raw.Control(func(uintptr) { n, err = f.readAt(b, off) }); closed != nil {
+		return 0, closed
+	}
+	return n, err
+}
+
+func (f *File) readAt(b []byte, off int64) (int, error) {
 	protect(f.file, off, len(b), f.layered)
 	n, err := f.file.ReadAt(b, off)
 	var st unix.Stat_t
