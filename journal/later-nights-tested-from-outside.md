@@ -27,6 +27,7 @@ Loans held against a removed secret, also in mid-loan, another dataset's roster,
 | 08e10933 | All | 549144000 | 41 | 149 | 1: the zeros |
 | 0a27e83c | All | 550397000 | 32 | 115 | 0, but P32, P38 and P115 never came up, so it is no pass |
 | 7537cfcf | Fixed | 550887000 | 34 | 134 | 1: the full disk below. P32 never came up |
+| f8bc1939 | All, for eight minutes | 551403000 | 28 | 104 | 0, but three kinds of night never came up, so it is no pass |
 
 **No run of the whole check exited with 0, and one fault is open.** Under the direct rule with no seal, a peer read three pieces while its disk was full. After a restart it
 reported them saved, and the next release bought those twelve chunks again (seed 550887084). The likely cause is that their facts could not be written, that the pieces came back from the
@@ -57,7 +58,7 @@ did not allow a seal to fail while an upload overtook it, and expected holds of 
 | Checks | On 4eaf3ed8 | On e6ec605f |
 |---|---|---|
 | Classes E1 to E3, and their controls | All 56 hold | 55 hold. The control of each-confirmation-opens-connection ran out of time under load, having read 9% twice, and held when run again |
-| Parts A to D | 160 hold, two of them only when run again, as they could not tell at first | 159 hold. unfinished-releases-fill-memory could not tell in time under load, nor in a second run on 7537cfcf |
+| Parts A to D | 160 hold, two of them only when run again, as they could not tell at first | 159 hold. unfinished-releases-fill-memory could not tell in time under load, nor in two later runs. The last reached 10 of its 14 releases, with a peak of 187 MiB of the 256 allowed |
 | The faults of 991d55c; fleets that change; releases | 43; 17; not run | 43; 17; 16 |
 | The 97 bugs of 0790001 | 94 hold, and quorum-reads-many-shares shows | 93 hold, and that one and large-pieces-pass-memory show |
 
