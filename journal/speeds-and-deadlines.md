@@ -119,3 +119,9 @@ After that, 1,800 new uneven nights and 2,000 ordinary ones kept every promise.
 3. `takers.go`, `abreast.go`, `warm.go` and `haste.go` remain. They deal with leeches, memory and timeouts, and not with
    speed. The pacer could replace the takers' budget, by having a taker's pieces yield.
 4. Queues are judged by thresholds of 4 to 30 ms, which were never tried above 1 Gbit/s.
+
+## A planted bug that no longer bites
+
+"A lone member feeds its zone alone" switched off `place.Map.Sparse`. With this scheduler `TestAFewMembersFeedManyFollowers` passes without that rule, and so do the
+simulator's other tests of followers and zones. The planted bug was removed, and the test is unchanged. Nobody else has read that change. The next step is to measure
+the rule on real processes, and then either delete it or give it a test.

@@ -50,6 +50,7 @@ type syncProgress struct {
 	held     int64 // bytes, when last asked
 	arrivals int64 // from the vault, likewise
 	gained   time.Time
+	flowed   time.Time // when the vault last sent something
 }
 
 // watch returns a runner.Start that notes each node on the agent's own host. The jobs of kept releases have other hosts.
@@ -128,8 +129,12 @@ func (p *syncProgress) gains() bool {
 	status, now := p.node.Status(), time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if arrivals := p.node.Arrivals(); status.HeldBytes != p.held || arrivals != p.arrivals { // HeldBytes falls when a seal refutes what was taken for unchanged
-		p.held, p.arrivals, p.gained = status.HeldBytes, arrivals, now
+	if status.HeldBytes != p.held { // it falls when a seal refutes what was taken for unchanged
+		p.held, p.gained = status.HeldBytes, now
 	}
-	return status.Failed == "" && (status.Complete || status.Waiting == "" && (p.held >= p.total || now.Sub(p.gained) < 2*p.patience && (status.Company || now.Before(p.gathered))))
+	if arrivals := p.node.Arrivals(); arrivals != p.arrivals {
+		p.arrivals, p.flowed, p.gained = arrivals, now, now
+	}
+	waits := status.Waiting != "" && now.Sub(p.flowed) >= p.patience // the core counts only whole pieces, which a slow link can take long to bring
+	return status.Failed == "" && (status.Complete || !waits && (p.held >= p.total || now.Sub(p.gained) < 2*p.patience && (status.Company || now.Before(p.gathered))))
 }
