@@ -46,3 +46,22 @@ Worse in the candidate:
 - First night's bill: 51,736 to 57,000 chunks (3 to 14% over 50,000), against 50,008 to 50,664. Median time 9.99 against 9.23 s (ext4), 10.59 against 9.89 s (xfs).
 - Untimed disk traffic after the switch ("MB after") on ext4: 1,002 to 1,017 MB for first, overwrite and insert, and 1,509 MB for overwrite with --fresh. The start: 0.1 to 47 MB. On xfs the candidate has at most 5.4 MB.
 - Small files: 80 to 81 MB written, against 70.
+
+## First nights on shaped links
+`METE_READ_TWICE=never METE_SEED=$(mete fleet seed) TMPDIR=/dev/shm referee -seed N -program mete S.json`
+line-rate ran alone with `-beside relay`; the other three then ran at once, so they share their busy and stolen figures.
+Cells: seeds 7001 / 7002 / 7003. * = the referee flagged over 10% stolen, so the time is void (bytes and reads still count).
+
+|scenario|build|seconds|worst shares|fleet n|MiB|core-s/GB|% stolen|verdict|
+|-|-|-|-|-|-|-|-|-|
+|line-rate|start|3.38/4.26*/3.98*|0.70/0.70/0.70|1.00/1.00/1.00|191/190/185|3.42/3.60/3.67|1/17/10|holds x3|
+|line-rate|cand|4.32*/4.05*/4.42*|0.79/0.72/0.78|1.01/1.00/1.00|190/188/192|3.67/3.46/3.84|14/14/12|SHORT (reads 11808 > 11310) / holds / SHORT (11737)|
+|zones|start|64.62/65.90/64.89|0.71 x3|1.00 x3|22/21/21|15.66/17.16/17.35|3/9/7|holds x3|
+|zones|cand|65.80*/65.35/65.50|0.71 x3|1.00 x3|28/28/29|19.52/17.15/18.51|13/4/5|holds x3|
+|slow-member-of-six|start|39.03/48.39*/48.71|0.88/1.02/0.92|1.03/1.07/1.02|24/29/24|13.66/16.89/16.10|5/10/5|SHORT x3 (time 1.64/2.13/2.13 > 1.30)|
+|slow-member-of-six|cand|33.26*/29.55/29.69|1.25/0.93/1.15|1.10/1.01/1.06|28/26/26|16.42/14.80/15.62|14/6/9|SHORT (time 1.33) / holds / holds|
+|far-from-the-vault|start|49.04/44.47*/45.71|1.11/0.96/0.93|1.04 x3|22/25/24|16.34/17.89/17.59|4/11/5|SHORT x3 (time 2.33/2.11/2.17 > 1.25)|
+|far-from-the-vault|cand|22.11*/22.08/22.29|1.08/1.18/1.11|1.00/1.01/1.01|23/22/24|14.07/13.63/14.11|14/7/10|holds x3|
+
+line-rate over the relay: time 1.11/1.20/1.10 (start), 1.26/1.15/1.14 (cand); core-seconds 1.11/1.16/1.10 and 1.19/1.12/1.14.
+zones, copies between zones: 8.48/8.50/8.47 (start), 8.52/8.68/8.84 (cand); the limit is 9.

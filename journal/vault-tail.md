@@ -65,3 +65,9 @@ The cause of the miss was not found. In three other runs every peer had started 
 Three peers on disks of 125 MB/s paid for up to 61,128 chunks of 50,000, where a45b5564 paid for 50,008. The repeats are not needed for that: without them one run paid for 54,424.
 With delegation switched off, two runs paid for 50,008. Neither keeping the reads that are under way, nor leaving accepted reads with their helper, removed it.
 The next thing to try is whether a helper's answer waits behind its disk until the request has expired, so that both read.
+
+## Repeats on a busy machine
+
+Under a load of about 500, a lone peer in `TestNoBadBlockInAFinishedCopysStateCostsAVaultRead` twice read 21 to 23 chunks for 15, and a quiet fleet in `TestPlanIsBorneOut` made
+1.12 times its forecast of requests. Repeats are the likely cause, though that was not shown. A peer that reads everything now makes none, since they took it past its ceiling.
+No peer makes any for ten seconds after its own timer has been late. The figures above were taken before those two rules.

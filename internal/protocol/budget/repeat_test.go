@@ -21,7 +21,8 @@ func TestRepeatsStayWithinTheCreditAndLeaveRoomUnderMaxReads(t *testing.T) {
 		"a cap above the credit": {fleet, 3, credit, credit - 3},
 		"a cap below the credit": {fleet, 0, credit - 1, 0},
 		"a cap of just one copy": {alone, 5, all, 0},
-		"a cap of a little more": {alone, 5, all + 3, 3},
+		"a cap of a little more": {alone, 5, all + 3, 0},
+		"alone, with no cap":     {alone, 5, 0, 0},
 	} {
 		p := c.stage.NewPeer(0)
 		p.Config.Reads, p.Config.MaxReads = c.spent, c.maxReads

@@ -48,6 +48,7 @@ type Stragglers struct {
 	doublings int
 	probed    time.Time
 	busyUntil time.Time
+	due       time.Time // of the next tick
 }
 
 // A timing says how long a request took.
@@ -95,7 +96,7 @@ func (s *Stragglers) Begin(dog *Watchdog, r Request, giveUp func(cause error) bo
 	}
 	if s.out[t] = struct{}{}; !s.ticking {
 		s.ticking = true
-		time.AfterFunc(stragglerTick, s.tick)
+		s.scheduleTick()
 	}
 	return t
 }
@@ -137,14 +138,23 @@ func (s *Stragglers) tick() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticking = len(s.out) > 0; s.ticking {
-		time.AfterFunc(stragglerTick, s.tick)
+		s.scheduleTick()
 	}
+}
+
+// scheduleTick is called under mu.
+func (s *Stragglers) scheduleTick() {
+	s.due = time.Now().Add(stragglerTick)
+	time.AfterFunc(stragglerTick, s.tick)
 }
 
 // find lets one tick pass, and returns the requests to give up. It stops watching those.
 func (s *Stragglers) find() map[*Timed]error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if until := time.Now().Add(busyFor); time.Since(s.due) > stragglerTick && until.After(s.busyUntil) {
+		s.busyUntil = until // this machine is short of processor time, which makes requests uneven whatever the vault does
+	}
 	moving := 0
 	for t := range s.out {
 		received := t.dog.received.Load()
