@@ -49,11 +49,15 @@ func TestEachListedSlugHasATest(t *testing.T) {
 	}
 }
 
-func TestEachOpenIssueNamesATest(t *testing.T) {
+func TestEachOpenIssueIsOneRowAndNamesATest(t *testing.T) {
 	t.Parallel()
-	for _, issue := range strings.Split(section(t, openIssue), "\n- ")[1:] {
-		if !slugLink.MatchString(issue) {
-			t.Errorf("%s gives no slug for %.60q", openIssue.page, issue)
+	for line := range strings.Lines(section(t, openIssue)) {
+		switch {
+		case strings.HasPrefix(line, "- "):
+			t.Errorf("%s has an open issue outside its tables: %.60q", openIssue.page, line)
+		case !strings.HasPrefix(line, "| "), strings.HasPrefix(line, "| Trigger |"):
+		case len(slugLink.FindAllString(line, -1)) != 1:
+			t.Errorf("%s must give exactly one slug for %.60q", openIssue.page, line)
 		}
 	}
 }
