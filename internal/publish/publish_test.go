@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -214,11 +214,20 @@ func TestEachMoveRaisesTheSerial(t *testing.T) {
 	}
 }
 
-// stopAt returns a store on which the nth call that matches fails, as do all after it.
+// stopAt returns a store on which the nth call that matches fails, as do all after it. The calls before it finish first,
+// because the failure cancels every upload that is under way.
 func stopAt(h history, matches func(call) bool, n int64) *Repository {
-	var seen atomic.Int64
+	var (
+		oneAtATime sync.Mutex
+		seen       int64
+	)
 	return at(hooked{h.store, func(c call, do func() error) error {
-		if (matches(c) || seen.Load() >= n) && seen.Add(1) >= n {
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+		if matches(c) {
+			seen++
+		}
+		if seen >= n {
 			return errors.New("killed")
 		}
 		return do()
