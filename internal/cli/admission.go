@@ -23,8 +23,8 @@ type admissionFlags struct {
 func (a *admissionFlags) register(f *pflag.FlagSet, fleetUsage, keyUsage string) {
 	f.StringVar(&a.fleet, "fleet", "", fleetUsage)
 	f.StringVar(&a.key, "key", "", keyUsage)
-	f.StringVar(&a.secret, "secret", "", "the `file` from 'mete fleet secret', which admits a node that is not on the roster")
-	f.StringVar(&a.cert, "cert", "", "a PEM certificate `file`, leaf first, which admits a node that is not on the roster; it and its --key may be renewed in place")
+	f.StringVar(&a.secret, "secret", "", "the `file` from 'mete fleet secret', which admits this node without an entry in a roster")
+	f.StringVar(&a.cert, "cert", "", "a PEM certificate `file`, leaf first, which admits this node without an entry in the roster; the certificate and its --key may be renewed in place")
 }
 
 // offRoster reports whether the node has no member's key.

@@ -113,11 +113,11 @@ var commands []func() *cobra.Command
 func Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "mete",
-		Short: "Copy a dataset from a metered vault to a whole fleet, reading it about once",
+		Short: "Copy a dataset to a whole fleet, while reading its source, the vault, about once",
 		Example: `  mete demo
-  mete fleet init hosts.txt --dir fleet
-  mete get https://vault.example/ref.tar --fleet fleet/fleet.json --key fleet/keys/a1.key --out ref.tar
-  mete status --fleet fleet/fleet.json --key fleet/keys/a1.key`,
+  mete publish ./ref s3://archive/ref/ --as 2027-01-09
+  mete get s3://archive/ref/ --release current --out ref
+  mete stage s3://archive/ref/ --release current --out /data/ref --hosts 'n[1-40]'`,
 		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,

@@ -15,9 +15,9 @@ type followerFlags struct {
 }
 
 func (o *followerFlags) register(f *pflag.FlagSet) {
-	f.StringSliceVar(&o.join, "join", nil, "`HOST:PORT` of nodes to ask for the rest of the fleet; a name stands for all its addresses, and the flag may be repeated")
-	f.StringVar(&o.region, "region", "", "the `place` of a node that is not on the roster, as REGION, REGION/ZONE or REGION/ZONE/RACK")
-	f.StringVar(&o.advertise, "advertise", "", "the `HOST:PORT` at which others can call a node that is not on the roster (default as they see it)")
+	f.StringSliceVar(&o.join, "join", nil, "the `HOST:PORT` of a node that introduces this node to the fleet; a DNS name stands for all its addresses; may be repeated")
+	f.StringVar(&o.region, "region", "", "this node's `place`, as REGION, REGION/ZONE or REGION/ZONE/RACK, if the node is not on a roster")
+	f.StringVar(&o.advertise, "advertise", "", "the `HOST:PORT` at which peers can call this node, if the node is not on a roster (default the address that peers see)")
 }
 
 func (o *followerFlags) check(offRoster bool) error {
@@ -56,7 +56,7 @@ func (p *peerFlags) checkSeats() error {
 func checkMembers(members int, faults string) error {
 	switch {
 	case members < 1 || members > wire.MaxSeats:
-		return usagef("with no --fleet, --members must say how many nodes can be counted on, from 1 to %d", wire.MaxSeats)
+		return usagef("with no --fleet, give --members, the number of nodes that share the reads, from 1 to %d", wire.MaxSeats)
 	case faults != "crash":
 		return usagef("with no --fleet, every holder of the secret is trusted, so give --faults crash; nodes that may lie need a roster, from 'mete fleet init'")
 	}

@@ -17,8 +17,8 @@ var commonFlags = map[string]string{
 	"plan":  "release fleet peers followers size faults beta liars seal checksums credentials link price json",
 }
 
-// flagGroups orders the flags of those commands for --help-all. A flag that is in no group comes last.
-var flagGroups = []struct{ title, flags string }{
+// FlagGroups orders the flags of those commands, for --help-all and for docs/flags.md. A flag that is in no group comes last.
+var FlagGroups = []struct{ Title, Flags string }{
 	{"The copy", "out reuse force allow-empty delete-foreign rehash scrub fresh"},
 	{"Versions", "keep prepare hook local hard-links"},
 	{"Watching the vault", "every settle seal-wait hours priority"},
@@ -34,6 +34,9 @@ var flagGroups = []struct{ title, flags string }{
 	{"The process", "timeout linger detach nice"},
 	{"Reports", "json metrics log-format verbose"},
 }
+
+// helpWidth is the column at which the descriptions of flags are wrapped.
+const helpWidth = 110
 
 func init() { cobra.AddTemplateFunc("flagSections", flagSections) }
 
@@ -52,15 +55,15 @@ func shortenHelp(root *cobra.Command) {
 func flagSections(cmd *cobra.Command) string {
 	all, common := cmd.LocalFlags(), commonFlags[cmd.Name()]
 	if common == "" {
-		return "Flags:\n" + all.FlagUsages()
+		return "Flags:\n" + all.FlagUsagesWrapped(helpWidth)
 	} else if !all.Changed("help-all") {
 		return section("Common flags", all, strings.Fields(common)) + fmt.Sprintf("Run '%s --help-all' to see every flag.", cmd.CommandPath())
 	}
 	var text string
 	var grouped, others []string
-	for _, group := range flagGroups {
-		names := strings.Fields(group.flags)
-		text, grouped = text+section(group.title, all, names), append(grouped, names...)
+	for _, group := range FlagGroups {
+		names := strings.Fields(group.Flags)
+		text, grouped = text+section(group.Title, all, names), append(grouped, names...)
 	}
 	all.VisitAll(func(f *pflag.Flag) {
 		if !slices.Contains(grouped, f.Name) {
@@ -81,5 +84,5 @@ func section(title string, all *pflag.FlagSet, names []string) string {
 	if !found.HasAvailableFlags() {
 		return ""
 	}
-	return title + ":\n" + found.FlagUsages() + "\n"
+	return title + ":\n" + found.FlagUsagesWrapped(helpWidth) + "\n"
 }

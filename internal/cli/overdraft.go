@@ -20,8 +20,8 @@ func (o *overdraftFlags) register(f *pflag.FlagSet) {
 	// Lets a peer finish when more are gone than were declared, or it comes after the fleet has left: 24 simulated peers of 100 then read
 	// 1.12 copies between them. Off, since the dead and the slow look alike, so a partition would raise the bill. Give it once you know that
 	// they are gone, or where a large bill is better than a late copy. See journal/partners.md and journal/bugs/advised-overdraft-too-small.md.
-	f.Var(&o.chunks, "overdraft", "when more peers are gone than --beta allows, read up to this many `chunks`, or 'all', rather than wait")
-	f.DurationVar(&o.after, "overdraft-after", 0, "use the --overdraft only after gaining nothing for this long (default as soon as the peer stalls)")
+	f.Var(&o.chunks, "overdraft", "if more members are down than --beta allows, read up to this many `chunks`, or 'all', instead of waiting")
+	f.DurationVar(&o.after, "overdraft-after", 0, "use the --overdraft only after making no progress for this long (default as soon as the node stalls)")
 }
 
 func (o *overdraftFlags) check() error {

@@ -47,35 +47,35 @@ type peerFlags struct {
 
 func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.SortFlags = false
-	p.admissionFlags.register(f, "the roster `file`, from 'mete fleet init' (default no fleet: read everything alone)", "this peer's key `file`")
-	f.StringVar(&p.out, "out", "", "the `path` to write")
+	p.admissionFlags.register(f, "the fleet's roster `file`, from 'mete fleet init' (default no roster)", "this node's key `file`")
+	f.StringVar(&p.out, "out", "", "the `path` of the copy")
 	// Frees the room of files that others put in a copy; how much was not measured. Off, since they may be the only copy of somebody's
 	// work. Turn it on where all such files can be made again, as a hook's indexes can. See journal/output-folder.md.
-	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "delete files that mete did not make along with an old copy, rather than keep them")
+	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "when an old copy is removed, delete the files in it that mete did not make, instead of setting them aside")
 	// Spares buying again what a run with no sum had saved, before a file failed a hash that you gave. Off, since that hash may have been right,
 	// and the saved part damaged. Give it when a run asks for it, and you know the hash for a slip. See journal/bugs/older-damage-outlives-hash.md.
-	f.BoolVar(&p.policy.HashWasWrong, "hash-was-wrong", false, "keep what was saved before a file failed a hash that is now left out; if that hash was right, the copy may be damaged")
+	f.BoolVar(&p.policy.HashWasWrong, "hash-was-wrong", false, "keep the saved part of a file that failed a hash which you no longer give; if that hash was right, the copy may be damaged")
 	// Finds a crafted change that kept a file's stamp and, under the crash rule, its roots. Off, since the last pass finds rot anyway;
 	// what it adds to that pass was not measured. Turn it on if you distrust who can write to the disk. See
 	// journal/bugs/rotten-copy-called-done.md.
-	f.BoolVar(&p.rehash, "rehash", false, "work out the digest and checksum of untouched files afresh; every byte is read and held to its recorded hash in any case")
+	f.BoolVar(&p.rehash, "rehash", false, "recompute the digests and checksums of unchanged files; every byte is read back and verified even without this flag")
 	// Spares reading from the vault what a copy on this machine has. Off, since mete cannot know of such a copy. See journal/reusing-a-folder.md.
-	f.StringArrayVar(&p.policy.Reuse, "reuse", nil, "take from this `folder`, such as an rsync copy, whatever a seal or a hash proves; it is never changed; may be repeated")
-	f.DurationVar(&p.scrub, "scrub", 7*24*time.Hour, "while serving, read the whole copy once in this time, and repair any rot; 0 is never")
+	f.StringArrayVar(&p.policy.Reuse, "reuse", nil, "take data from this `folder`, such as an rsync copy, wherever a seal or a hash proves it right; the folder is never changed; may be repeated")
+	f.DurationVar(&p.scrub, "scrub", 7*24*time.Hour, "while serving, read the whole copy once in this time and repair any damage; 0 turns that off")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
-	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
+	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long a peer may lag before other nodes take over its reads")
 	// Caps the bill below the ceiling that 'mete plan' prints, and saves nothing on a quiet night. Off, since a peer that reaches it
 	// waits, and may never finish. Set it where a late copy is better than a large bill. See journal/vault-client.md.
-	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one version of the data, over all its runs; checks for a new version are not counted (default no ceiling)")
+	f.Int64Var(&p.maxReads, "max-reads", 0, "wait instead of reading more than this many `chunks` for one version, counted across restarts; checks for a new version are not counted (default no limit)")
 	p.overdraft.register(f)
 	registerRegionalCopy(f, &p.regionalCopy)
-	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB, or a timetable such as '08:00,10MB 19:00,off', in UTC unless a zone follows")
-	f.Var(&p.download, "download-limit", "the most to take from peers and the vault together each second, or a timetable")
+	f.Var(&p.upload, "upload-limit", "the most bytes to send to peers each second, such as 50MB, or a timetable such as '08:00,10MB 19:00,off', in UTC unless a time zone follows")
+	f.Var(&p.download, "download-limit", "the most bytes to take from peers and the vault together each second, or a timetable")
 	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
-	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port; for a follower, at that of --join, or any that is free)")
+	f.StringVar(&p.listen, "listen", "", "the `address` at which to listen for peers (default all addresses, at the port in the roster or in --join, or else at any free port)")
 	p.follower.register(f)
-	f.IntVar(&p.members, "members", 0, "with --join and --secret in place of a roster: the `number` of nodes that can be counted on, the same on all; that many share the reads")
+	f.IntVar(&p.members, "members", 0, "in a fleet with no roster, the `number` of nodes that share the reads; give every node the same number")
 	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
 	p.screenFlags.register(f)
 }
@@ -83,7 +83,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 func registerRegionalCopy(f *pflag.FlagSet, value *bool) {
 	// Cut a night from 3.2 floors to 1.1 where two regions were joined at a fifth of one link. Off, since each such region pays for a whole copy.
 	// Turn it on where the way between regions is thinner or dearer than the way to the vault. See journal/regional-copies.md.
-	f.BoolVar(value, "regional-copy", false, "have this node's region read a whole copy from the vault, and take none from other regions; give it to all the region's nodes")
+	f.BoolVar(value, "regional-copy", false, "have this node's region read its own copy from the vault, instead of taking data from other regions; give it to every node of the region")
 }
 
 var errRegionalSeats = usagef("--regional-copy needs a roster that gives each member's region; with --members, give each region its own --secret")

@@ -31,15 +31,16 @@ func publishCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "publish DIR URL --as NAME",
 		Short: "Put a folder in a repository as a named release, and point the fleet at it",
-		Long: `Publish uploads what the repository at URL lacks of DIR, seals the release, and then
-points the fleet at it. Nodes follow with --release current.
+		Long: `Publish adds the folder DIR to the repository at URL as a named release, and then
+points the fleet at that release. It uploads only the files that the repository
+lacks. Nodes copy the release with 'mete agent' or 'mete get' and --release current.
 
-URL is a folder, or a prefix on S3, Google or Azure. It must be a repository, or
-empty. Any web server can serve such a folder.
+URL is a folder, or a prefix on S3, Google Cloud Storage or Azure. It must be empty
+the first time. Any web server that serves ranges can serve such a folder to nodes.
 
-Nothing that a release uses is ever overwritten, so nodes may sync meanwhile. If
-publish is stopped, the same command resumes. A NAME is never given to other
-content, and publishing the same content under it again only moves the pointer.
+Publish overwrites nothing that a release uses, so nodes may sync meanwhile. If
+publish is interrupted, the same command resumes. A NAME can never be used for other
+content. Publishing the same content under the same NAME only points the fleet at it.
 
 The repository remembers --peers and --chunk-size for the next release.`,
 		Example: `  mete publish ./ref s3://archive/ref/ --as 2027-01-09 --peers 800
@@ -65,13 +66,13 @@ The repository remembers --peers and --chunk-size for the next release.`,
 	f.StringVar(&p.Name, "as", "", "the release's `NAME`, of letters, digits, '.', '_' and '-'")
 	// These two choose what the command does, and gain no speed. See journal/repository.md.
 	f.BoolVar(&p.dryRun, "dry-run", false, "write nothing, and name each added, changed and removed file, with what the fleet would read")
-	f.BoolVar(&p.NoSwitch, "no-switch", false, "list the release, but leave the fleet where it is")
+	f.BoolVar(&p.NoSwitch, "no-switch", false, "add the release, but do not point the fleet at it")
 	// Off by default, as for 'mete seal': what lies outside DIR may be private. It gains no speed. See journal/manifest.md.
 	f.BoolVar(&p.CopyUnsafeLinks, "copy-unsafe-links", false, "publish what a link leads to, and not the link, if it is absolute or leaves DIR")
 	// Finds damage in the repository, and gains no speed. Off, since it reads the whole folder and pays to read a whole release back.
 	// Give it when nodes find that a release does not match its seal. See journal/repository.md.
-	f.BoolVar(&p.Rehash, "rehash", false, "read every file, and read back all that the repository has of them; whatever is damaged there is uploaded again")
-	f.StringSliceVar(&p.allow, "allow", nil, "with the `KIND` unmounted, publish although a disk that the last release had files on is away")
+	f.BoolVar(&p.Rehash, "rehash", false, "read every file, read back the repository's copy of each, and upload again whatever is damaged")
+	f.StringSliceVar(&p.allow, "allow", nil, "with the `KIND` unmounted, publish although a disk that held files of the last release is not mounted")
 	p.cut.register(f)
 	p.repositoryFlags.register(f)
 	return cmd

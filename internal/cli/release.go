@@ -27,17 +27,17 @@ func releaseCommand() *cobra.Command {
 	var r releaseFlags
 	cmd := &cobra.Command{
 		Use:   "release URL [NAME [--to GLOB] | --forget NAME]",
-		Short: "List a repository's releases, point the fleet at one, or forget one",
-		Long: `With only a URL, release lists the releases of a repository that 'mete publish' made.
+		Short: "List a repository's releases, point the fleet at one, or delete one",
+		Long: `With only a URL, release lists the releases in a repository from 'mete publish'.
+With a NAME, it points the fleet at that release, which is also how to roll back.
 
-With a NAME it points the fleet at that release, which is also how to roll back.
-With --to every node fetches the release, and only those whose names match switch
-to it. The same command without --to switches the rest, and pointing at any other
-release calls the roll-out off.
+With --to, every agent fetches the release, but only the agents whose names match
+switch to it. The same command without --to switches the rest. Pointing the fleet at
+any other release cancels the roll-out.
 
 --forget deletes a release for good, with the objects that no other release uses.
-It refuses the current release and that of a roll-out. If it is stopped, the same
-command deletes what is left.`,
+It refuses to delete the current release, or one that is being rolled out. If it is
+interrupted, the same command deletes the rest.`,
 		Example: `  mete release s3://archive/ref/
   mete release s3://archive/ref/ 2027-01-08
   mete release s3://archive/ref/ 2027-01-10 --to 'n[1-2]'

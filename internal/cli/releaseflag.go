@@ -13,7 +13,7 @@ import (
 type releaseFlag string
 
 func (r *releaseFlag) register(f *pflag.FlagSet) {
-	f.StringVar((*string)(r), "release", "", "the `NAME` of a release, or current, if URL is a repository from 'mete publish'")
+	f.StringVar((*string)(r), "release", "", "the `NAME` of the release to copy, or current, if URL is a repository from 'mete publish'")
 }
 
 // check refuses a bad name, and the flags that would say in some other way what the release is.

@@ -21,16 +21,16 @@ func runCommand() *cobra.Command {
 	var release string
 	cmd := &cobra.Command{
 		Use:   "run DIR [--release NAME] -- COMMAND...",
-		Short: "Run a command on one of an agent's versions, and keep that from being pruned",
-		Long: `Run holds the version that DIR/current leads to until COMMAND ends, and gives
-COMMAND its path as $METE_PATH. DIR is an agent's --out. The agent goes on to
-later releases meanwhile, but does not prune a version that is held.
+		Short: "Run a command, and keep an agent from deleting the version that it uses",
+		Long: `Run runs COMMAND with $METE_PATH set to the folder that DIR/current leads to, where
+DIR is an agent's --out. The agent goes on to later versions meanwhile, but does not
+delete that folder until COMMAND ends.
 
-Any user who may read the data can do this, and the agent need not be running.
-The hold is a shared flock on the version's folder, so it counts only on the
-agent's own machine.
+Any user who may read the data can do this, and the agent need not be running. The
+hold is a shared flock on the version's folder, so it protects only jobs that run on
+the agent's own machine.
 
-Run exits with COMMAND's status, or with 1 if the node lacks the version.`,
+Run exits with COMMAND's code, or with 1 if the node lacks the version.`,
 		Example: `  mete run /data/ref -- sh -c 'blastn -db "$METE_PATH/nt" -query reads.fa'`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {

@@ -18,12 +18,30 @@ func sealCommand() *cobra.Command {
 	var s sealer
 	cmd := &cobra.Command{
 		Use:   "seal [URL] --out FILE [--from PATH]",
-		Short: "Write a release's listing and piece hashes, for peers to go by",
-		Long: `Seal writes the listing of a release, and the hash of every piece. Peers then check
-each piece as it arrives, so liars cost them no more than crashes do.
+		Short: "Write a seal, which lists a dataset's files and the hash of every piece",
+		Long: `Seal writes a file that lists a dataset and the hash of every piece. Nodes check each
+piece against the seal as it arrives, so lying nodes cost no more than crashed ones.
+You do not need this command if you use 'mete publish', which seals every release.
 
-Give peers FILE, or its URL, as --seal. They then ask the vault for nothing but
-bytes, so no upload or cache can mix two releases. Or serve FILE as URL` + seal.Suffix + `, or
+Give the nodes FILE, or its URL, as --seal. They then ask the vault only for bytes,
+so no unfinished upload or cache can mix two versions. You can instead publish FILE
+as NAME.seal beside a single file, or as .mete.seal at the top of a folder. Nodes find
+it there with no flag, and compare it with the vault's listing.
+
+With --from, seal hashes your own copy and reads no data from the vault. It also
+records the copy's modes, times, links, empty folders and unlisted files. If you give
+a URL too, the vault must already serve that copy. With no URL you can seal before
+the upload, but the nodes must then be given --seal.
+
+Without --from, seal reads the data from the vault, and checks each file against the
+vault's checksum. Over plain HTTP, it reads a file with no checksum twice.
+
+With --reuse, the seal records what has changed since the last seal, so nodes read
+only the new bytes of an edited file. Give --reuse from the first version on; its file
+need not exist yet. Seal then skips each file whose name, size and ETag are unchanged,
+and so misses a change that the vault's ETag misses. It still reads a file whose ETag
+is only an mtime and a size, or that comes from --from, unless you give --trust-mtime.
+With --from and no URL, it skips the files whose ctime proves them unchanged.` + seal.Suffix + `, or
 for a tree as ` + seal.TreeName + ` at its top. Peers find it there, and compare it with the
 vault's listing. A stale seal then stops a tree; a single file's counts as absent.
 
@@ -70,7 +88,7 @@ if its change time proves that nobody has written to it, as on ext4 and XFS.`,
 	}
 	f := cmd.Flags()
 	f.StringVar(&s.out, "out", "", "the `FILE` to write; one that exists must be empty or a seal")
-	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy: its bytes are hashed, and its modes, links, empty folders and hidden files sealed")
+	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, which is hashed instead of the vault; the seal then also records modes, links, empty folders and files that the vault does not list")
 	// Off by default, since a link such as a venv's python3 means the node's own file, and what lies outside the tree may be private.
 	// It gains no speed. Turn it on if such links bring in data from another disk. See journal/manifest.md.
 	f.BoolVar(&s.copyUnsafe, "copy-unsafe-links", false, "with --from, seal what a link leads to, and not the link, if it is absolute or leaves the tree")
@@ -79,18 +97,18 @@ if its change time proves that nobody has written to it, as on ext4 and XFS.`,
 	f.BoolVar(&s.keepUnsafe, "keep-unsafe-links", false, "with --from, seal a link that is absolute or leaves the tree as a link, even if the vault serves what it leads to")
 	// Spares reading the files that have not changed, and cut a fleet's bill for an insertion from 49,862 chunks to 523. Off, since it needs
 	// the last seal, and believes it. Give it when you seal each night. See journal/changes-in-the-seal.md.
-	f.StringVar(&s.reuse, "reuse", "", "the last seal, in this `FILE`, which may be --out: record what has changed since, and take the hashes of unchanged files")
+	f.StringVar(&s.reuse, "reuse", "", "the last seal's `FILE`, which may be --out; the new seal records what has changed since, and reuses the hashes of unchanged files")
 	// Off by default, since the new seal would vouch for old bytes wherever a change keeps its mtime. It spares reading
 	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bugs/kept-etag-hides-change.md.
-	f.BoolVar(&s.trustMtime, "trust-mtime", false, "with --reuse, take a file for unchanged by an ETag that is only mtime and size; only if every change gets a new mtime")
+	f.BoolVar(&s.trustMtime, "trust-mtime", false, "with --reuse, count a file as unchanged by an ETag that is only an mtime and a size; safe only if every change gets a new mtime")
 	// Off by default, since damage on the way could then be sealed in. It gains no speed. Turn it on
 	// for a vault whose ETags or CRCs are wrong. See journal/bugs/seal-keeps-flipped-bit.md.
-	f.BoolVar(&s.skipWeak, "skip-weak-checksums", false, "check no ETag or CRC, for a vault that gets them wrong")
+	f.BoolVar(&s.skipWeak, "skip-weak-checksums", false, "do not check files against the vault's CRCs and ETags, for a vault that gets them wrong")
 	// Off by default, since a denial that passes would leave a file out of every copy. It gains no speed. Turn it on
 	// for a vault that follows no links, or is meant to deny some. See journal/bugs/denied-link-leaves-seal.md.
-	f.BoolVar(&s.skipDenied, "skip-denied-links", false, "with --from, leave out the files behind links that the vault denies, as one that follows no links does; a passing denial then loses them too")
-	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no sum twice: always, never, or auto, which is over plain HTTP from another machine")
-	f.StringSliceVar(&s.allow, "allow", nil, "waive the guards of these `kinds`, as for get; only mirror bears on a seal, which may then mix two releases")
+	f.BoolVar(&s.skipDenied, "skip-denied-links", false, "with --from, leave out files behind links if the vault denies them, as a server that follows no links does; a temporary denial then also leaves them out")
+	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no checksum twice: always, never, or auto, which is over plain HTTP from another machine")
+	f.StringSliceVar(&s.allow, "allow", nil, "waive the guards of these `kinds`, as for get; only the kind mirror affects a seal, which may then mix two versions")
 	s.cut.register(f)
 	s.vault.register(f)
 	return cmd
@@ -114,7 +132,7 @@ type sealFlags struct{ chunkSize, pieceSize, peers int }
 func (s *sealFlags) register(flags *pflag.FlagSet) {
 	sizeVar(flags, &s.chunkSize, "chunk-size", dataset.DefaultChunkSize, "the vault's billing unit, in `BYTES`")
 	sizeVar(flags, &s.pieceSize, "piece-size", 0, "`BYTES` in a sealed piece, rounded down to whole chunks (default: chosen from --peers)")
-	flags.IntVar(&s.peers, "peers", 1000, "size sealed pieces for a fleet of about `K` peers")
+	flags.IntVar(&s.peers, "peers", 1000, "size the pieces for a fleet of about `K` members")
 }
 
 func (s sealFlags) check() error {

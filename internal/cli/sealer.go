@@ -253,7 +253,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		return subject, fmt.Errorf("--from: %w", err)
 	}
 	for _, name := range folder.Skipped {
-		s.log.Warn("this is no plain file, nor a link that stays inside the tree; peers get what the vault serves for it, if anything", "name", name)
+		s.log.Warn("this is neither a plain file nor a link that stays inside the tree; peers get what the vault serves for it, if anything", "name", name)
 	}
 	s.folder, subject.Folder, subject.TopMode, subject.Offline = folder, folder, folder.TopMode(), s.source == nil
 	if subject.Offline {
@@ -265,7 +265,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
 	}
 	for _, name := range folder.Unseen {
-		s.log.Warn("this folder behind a link leads in a circle; no hidden file in it is sealed", "name", name)
+		s.log.Warn("this folder behind a link leads in a circle; the seal has only the files in it that the vault lists", "name", name)
 	}
 	if err == nil {
 		err = s.checkFolder(subject)

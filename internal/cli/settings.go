@@ -37,10 +37,10 @@ A table [dataset.NAME] holds the url, the out and any other flags of one dataset
 'mete agent' with no URL syncs them all, and 'mete status' and 'mete sync' cover
 them all; --dataset NAME picks one. Only the command line overrides such a table.
 Given a URL, get, agent, plan and stage take the table that --dataset names, or else
-the one with that url. An empty list, as in exclude = [], overrides a longer one.
+the one with that url. An empty list, as in exclude = [], overrides a list outside the table.
 
-A few flags have the name of another command's, but not its meaning. They are set
-only with their command's name, as in METE_VAULT_SEED or under [vault]:
+A few flags share a name with another command's flag, but not its meaning. They are
+set only with their command's name, as in METE_VAULT_SEED or under [vault]:
 
 ` + listHomonyms() + `
 These are errors: a key in the file that is no flag, a variable that is nearly a

@@ -78,7 +78,7 @@ func TestFlagsThatShareAVariableShareAType(t *testing.T) {
 
 func TestHelpShowsTheCommonFlagsAndHelpAllHidesNone(t *testing.T) {
 	t.Parallel()
-	flagLine := regexp.MustCompile(`(?m)^ +(-\w, )?--\S+`)
+	flagLine := regexp.MustCompile(`(?m)^  (-\w, |    )--`)
 	for name, common := range commonFlags {
 		shown := func(flag string) (cmd *cobra.Command, flags int) {
 			var out strings.Builder

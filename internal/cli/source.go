@@ -19,16 +19,16 @@ func (s *sourceFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&s.options.Canonical, "canonical", "", "the data's usual `path`, such as /pub/ref/ or //HOST/pub/ref/, if this URL is a mirror that has it under another")
 	// Lets a tree be synced from a server that minds a query, or through a cache that ignores it; it gains no speed. Off, since a cache may keep
 	// each folder's listing from another release. Give it where none does, or with --rule seal. See journal/bugs/fresh-listing-falls-back-to-cache.md.
-	f.BoolVar(&s.options.TrustCache, "trust-cache", false, "ask for a tree's listings and marker without ?mete-fresh, for a server that minds that; a cache that keeps them can then mix two releases")
+	f.BoolVar(&s.options.TrustCache, "trust-cache", false, "request listings and the marker without the query ?mete-fresh, for a server that rejects the query; a cache can then mix two versions")
 	// Lets servers with ETags of their own, or none, serve one job; it gains no speed. Off, since a file that changes in mid-sync then shows
 	// only when its hash fails, after it was paid for. Give it where the refusal advises it. See journal/ordinary-sources.md.
-	f.BoolVar(&s.options.IgnoreETags, "ignore-etags", false, "know each file by its hash alone, for web servers that give the same bytes different ETags; every file needs a hash")
+	f.BoolVar(&s.options.IgnoreETags, "ignore-etags", false, "identify each file by its hash alone, for servers that give the same bytes different ETags; every file needs a hash")
 	// These three gain no speed; see journal/ordinary-sources.md. The first is off since it accepts a bill: give it for a bucket that you mean to pay for.
 	f.BoolVar(&s.options.RequesterPays, "requester-pays", false, "accept the bill of an S3 or Google bucket that charges its readers")
 	// Off, since few stores have a host name for each bucket. Give it for one that insists on that.
 	f.BoolVar(&s.options.BucketInHost, "bucket-in-host", false, "ask the store at AWS_ENDPOINT_URL for BUCKET.HOST/KEY, and not for HOST/BUCKET/KEY")
 	// Off, since such a key may hold data. Give it once you have looked at the keys that the refusal counts.
-	f.BoolVar(&s.options.SkipUnusableKeys, "skip-unusable-keys", false, "leave out, with a warning, a store's keys that no file can be named after, such as a//b")
+	f.BoolVar(&s.options.SkipUnusableKeys, "skip-unusable-keys", false, "leave out, with a warning, object keys that cannot be file names, such as a//b")
 }
 
 func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, error) {

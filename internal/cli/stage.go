@@ -40,23 +40,24 @@ func stageCommand() *cobra.Command {
 	var flags stageFlags
 	cmd := &cobra.Command{
 		Use:   "stage URL --out PATH [--hosts LIST] [-- COMMAND...]",
-		Short: "Copy a file or a tree to many hosts, through ssh or Slurm",
-		Long: `Stage starts a peer on each host, and returns when all have the same copy at PATH.
-They share the reads of the vault. There is no roster, key or port to arrange, and a
-host that lacks this version of mete is sent it for the run. Inside a Slurm job the
-hosts are the job's nodes, unless --hosts is given.
+		Short: "Copy a file or a folder to many hosts, through ssh or Slurm",
+		Long: `Stage starts mete on each host, and returns when every host has the same copy at
+PATH. The hosts share the reads of the vault. You need no roster, keys or ports, and
+stage sends the program to any host that lacks this build of it. Inside a Slurm job,
+the hosts are the job's nodes unless you give --hosts.
 
-The hosts must reach the vault and each other, and PATH must be on each one's own
-disk. The flags are those of 'mete get'. Files that they name are read here, and sent
-along with the vault's credentials through the launcher's standard input.
+The hosts must be able to reach the vault and each other, and PATH must be on each
+host's own disk. Stage takes the flags of 'mete get'. It reads the files that those
+flags name on this machine, and sends them to the hosts with the vault's credentials.
 
-A host that fails holds up no other, and is named. One that cannot be reached is
-tried three times, or until --timeout. One that is silent is waited for. The same
-command resumes. The status is 0 when every host is done, 1 if some failed, 2 for a
-mistake in the flags, and 3 if some are not done at --timeout.
+A host that fails is named, and does not hold up the others. A host that cannot be
+reached is tried three times, or until --timeout. The same command resumes.
 
-A COMMAND is run on this machine once every host is done, and gives the status. No
-other run can replace the copies until it ends. If any host fails, it is not run.`,
+The exit code is 0 if every host is done, 1 if a host failed, 2 for a mistake in the
+flags, and 3 if a host is not done at --timeout.
+
+If you give a COMMAND, stage runs it on this machine once every host is done, and
+exits with its code. No other run can replace the copies until COMMAND ends.`,
 		Example: `  mete stage https://vault.example/ref/ --out /data/ref --hosts 'n[1-40]' --faults crash
   mete stage s3://archive/grch38/ --out /scratch/grch38 --seal grch38.seal --timeout 1h -- srun ./analyse
   mete stage s3://archive/ref.tar --out ref.tar --hosts 'a[1-9]=eu,ada@b1=us' \
@@ -74,7 +75,7 @@ other run can replace the copies until it ends. If any host fails, it is not run
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&flags.hosts, "hosts", "", "a `list` such as 'n[1-40],gpu1', of [USER@]HOST[=REGION[/ZONE[/RACK]]] (default the nodes of this Slurm job)")
-	f.StringVar(&flags.launcher, "launcher", defaultLauncher, "the `command` that is given a host and what to run there; with no --hosts it is srun, unless given")
+	f.StringVar(&flags.launcher, "launcher", defaultLauncher, "the `command` that runs a program on a host, as LAUNCHER HOST PROGRAM; with no --hosts the default is srun")
 	f.Uint16Var(&flags.port, "port", 0, "the TCP `port` at which the hosts reach each other (default any that is free)")
 	ofGet := pflag.NewFlagSet("get", pflag.ContinueOnError)
 	flags.register(ofGet)

@@ -29,19 +29,21 @@ type statusFlags struct {
 func statusCommand() *cobra.Command {
 	var s statusFlags
 	cmd := &cobra.Command{
-		Use:   "status --fleet FILE --key FILE",
-		Short: "Show how the whole fleet is doing, here or on a web page",
-		Long: `Status asks every peer how it is doing, at the peer's own port. It leads with the release and its age,
-how many nodes are current, behind, rejected or down, and what the sync cost. Then come the
-progress by zone, who is slow, silent, failed or convicted, the reads, and the time left.
-It finds the followers by asking each node whom it has met.
-Any peer's key will do, even one in use, or a --secret or --cert that the roster trusts.
+		Use:   "status {--join HOST:PORT --secret FILE | --fleet FILE --key FILE}",
+		Short: "Show the state of the whole fleet, in the terminal or on a web page",
+		Long: `Status asks every node for its state. The first lines give the release and its age,
+how many nodes are current, behind, rejected or down, and what the sync cost. The rest
+gives the progress of each zone, and names the nodes that need attention.
 
-With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
-With --wait it has an agent check the vault, and exits with 0 once every peer is done
-with the version found there, or with 3 if the time runs out first.
-Without --wait it fails only if no peer answers.`,
-		Example: `  mete status --fleet fleet.json --key a1.key
+Give --join and --secret, or give --fleet with any node's --key, or with a --secret
+or --cert that the roster trusts.
+
+With --wait, status has an agent check the vault, and then waits for every node to
+have the version found there. It exits with 0 when they do, or with 3 if the time
+runs out. Without --wait, status fails only if no node answers.
+
+With --web, status keeps running, and serves a live page and /metrics for Prometheus.`,
+		Example: `  mete status --join n1:7946 --secret secret
   mete status --fleet fleet.json --key a1.key --web 7947
   mete status --config /etc/mete/mete.toml --wait 2h --tolerate 1% && analyse
   mete status --config /etc/mete/mete.toml --json | jq .states`,
@@ -63,20 +65,20 @@ Without --wait it fails only if no peer answers.`,
 
 func (s *statusFlags) register(f *pflag.FlagSet) {
 	f.SortFlags = false
-	s.admissionFlags.register(f, "the roster `file`", "the key `file` of any peer, or that of --cert")
+	s.admissionFlags.register(f, "the roster `file`", "the key `file` of any member, or the key of --cert")
 	f.StringSliceVar(&s.options.Join, "join", nil, "`HOST:PORT` of nodes that are not on a roster, from which to find the rest")
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
 	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and costs one listing of the vault.
 	// Give it after publishing a release. See journal/knowing-how-it-went.md.
-	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every peer to be done, and exit with status 3 if some are not")
+	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every node to be current, and exit with code 3 if some are not")
 	// Keeps a node that is down, is broken or lies from failing --wait. Off, since each such node may really lack
 	// the data. Give it where the next step can do without a few nodes. See journal/status.md.
 	f.Var(&s.tolerate, "tolerate", "let --wait succeed while up to `N` nodes, or N% of them, are not done")
 	// These two only choose what is printed, so there is no gain to measure. They are off so that 800 peers fit on a screen. Give --all to
 	// look for one peer, and --json to a program. See journal/status.md.
-	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
+	f.BoolVar(&s.all, "all", false, "list every node, and not only those that need attention")
 	f.BoolVar(&s.json, "json", false, "print everything as one JSON object")
 	f.DurationVar(&s.options.Timeout, "timeout", status.DefaultTimeout, "how long a peer may take to answer")
 	f.DurationVar(&s.options.Every, "refresh", status.DefaultEvery, "with --web, the least time between questions to a peer")

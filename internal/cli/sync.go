@@ -20,15 +20,16 @@ func init() { commands = append(commands, syncCommand) }
 func syncCommand() *cobra.Command {
 	var s syncFlags
 	cmd := &cobra.Command{
-		Use:   "sync --fleet FILE --key FILE",
-		Short: "Have a fleet of agents look at the vault now",
-		Long: `Sync tells the agent whose key is given to list the vault at once, as SIGUSR1 does.
-If anything has changed, that agent tells the others where, and the whole fleet starts.
-Run it when an upload is over. It does not wait; 'mete status' shows the rest.
-Where there is no roster, give --join and --secret.
+		Use:   "sync {--join HOST:PORT --secret FILE | --fleet FILE --key FILE}",
+		Short: "Tell a fleet of agents to check the vault for a new version now",
+		Long: `Sync tells one agent to check the vault at once, as SIGUSR1 does. If the data has
+changed, that agent tells the others, and the whole fleet starts. Run sync when an
+upload is over. It does not wait for the fleet; 'mete status --wait' does.
 
-Under --faults crash the fleet does not wait for the change to settle. Where peers may
-lie, no agent takes another's word for that: only a new marker or seal skips --settle.`,
+Give --join and --secret, or give --fleet and the --key of a running agent.
+
+Under --faults crash, the fleet starts without waiting for --settle. Where nodes may
+lie, only a new marker or seal skips that wait.`,
 		Example: "  aws s3 sync ref/ s3://archive/ref/ && mete sync --fleet fleet.json --key a1.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -55,7 +56,7 @@ func (s *syncFlags) register(f *pflag.FlagSet) {
 
 func (s *syncFlags) run(cmd *cobra.Command, dataset string) error {
 	if s.fleet != "" && s.offRoster() {
-		return usagef("only a member's --key can order a sync; SIGUSR1 has a follower's agent look for itself")
+		return usagef("only a member's --key can start a sync; to make a follower's agent check the vault, send it SIGUSR1")
 	} else if (s.fleet == "" || s.key == "") && (s.secret == "" || len(s.join) == 0) {
 		return usagef("--fleet and --key are both needed, or else --join and --secret")
 	}
