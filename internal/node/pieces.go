@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/event"
@@ -71,10 +72,10 @@ func (h pipelineHost) Report(e event.Event) { h.report(e) }
 func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveOwnVault(); h.saveInPlaceNotes() }
 func (h pipelineHost) Republish()           { h.finish() }
 
-func (h pipelineHost) Repeat(chunks int) bool {
+func (h pipelineHost) Repeat(chunks int, waited time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.core.Repeat(int64(chunks))
+	return h.core.Repeat(int64(chunks), waited)
 }
 
 func (h pipelineHost) Complete() bool {

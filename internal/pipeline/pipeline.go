@@ -63,7 +63,7 @@ type Host interface {
 	Stop(error)
 	Report(event.Event)
 	// Repeat asks the core to pay for a second request for some chunks, as the first is far slower than usual.
-	Repeat(chunks int) bool
+	Repeat(chunks int, waited time.Duration) bool
 	// Complete reports whether the core holds every piece.
 	Complete() bool
 	// Done reports whether done has been reported, and no piece has been lost since.

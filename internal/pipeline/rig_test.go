@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -50,15 +51,15 @@ func newRig(t *testing.T, j *job.Job, cfg Config, parts map[int][]byte) *rig {
 	return r
 }
 
-func (r *rig) Step(e step.Event)    { r.onStep(e) }
-func (r *rig) Stop(err error)       { r.stop(err) }
-func (r *rig) Report(e event.Event) { r.said += fmt.Sprint(e.Ranges) }
-func (r *rig) SaveNotes()           { r.onSync() }
-func (*rig) Complete() bool         { return false }
-func (*rig) Repeat(int) bool        { return false }
-func (*rig) Done() bool             { return false }
-func (*rig) OutlastsFullDisk() bool { return false }
-func (*rig) Republish()             {}
+func (r *rig) Step(e step.Event)            { r.onStep(e) }
+func (r *rig) Stop(err error)               { r.stop(err) }
+func (r *rig) Report(e event.Event)         { r.said += fmt.Sprint(e.Ranges) }
+func (r *rig) SaveNotes()                   { r.onSync() }
+func (*rig) Complete() bool                 { return false }
+func (*rig) Repeat(int, time.Duration) bool { return false }
+func (*rig) Done() bool                     { return false }
+func (*rig) OutlastsFullDisk() bool         { return false }
+func (*rig) Republish()                     {}
 
 // twoPieces returns a job of one file, in two pieces of one chunk of four bytes.
 func twoPieces(t *testing.T) *job.Job {

@@ -107,7 +107,7 @@ func TestTheVaultsTailIsHidden(t *testing.T) {
 				f, got := MustList(t, src)[0], make([]byte, len(want))
 				r, books := CountingReader(src)
 				var allowed atomic.Int64
-				r.Repeat = func(chunks int) bool { return !c.noCredit && allowed.Add(int64(chunks)) > 0 }
+				r.Repeat = func(chunks int, _ time.Duration) bool { return !c.noCredit && allowed.Add(int64(chunks)) > 0 }
 				var group errgroup.Group
 				group.SetLimit(atOnce)
 				for off := 0; off < len(want); off += piece {

@@ -60,6 +60,16 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 	}
 }
 
+// WorthPayingTwice reports whether to give up waiting for a piece that has been paid for. Once the wait has lasted as long as the
+// rest of the job will, that piece is likely to be the last. The rest is timed at the pace that the fleet has really kept, so
+// whatever slows everybody down stretches both sides alike. No wait is longer than the patience.
+func (s *Swarm) WorthPayingTwice(waited time.Duration) bool {
+	p, size := s.view.Progress(), s.job.Layout.Bytes()/int64(max(s.view.Pieces(), 1))
+	gained := p.FromPeers + p.FromVault + int64(s.Furthest()-p.Held)*size
+	rest := seconds(float64(int64(max(s.view.Pieces()-s.Furthest()-1, 0))*size), float64(gained)/max(s.now, 1).Seconds())
+	return waited > min(rest+max(s.patience-usualPatience, 0), s.patience)
+}
+
 // overdue reports whether this member is so late that pieces which it has paid for are worth reading again.
 // Only near the end do they hold anybody up. Before that, a stalled disk or link has time to recover.
 func (s *Swarm) overdue(due time.Duration) bool {

@@ -48,7 +48,6 @@ type Stragglers struct {
 	doublings int
 	probed    time.Time
 	busyUntil time.Time
-	due       time.Time // of the next tick
 }
 
 // A timing says how long a request took.
@@ -79,15 +78,15 @@ type Timed struct {
 	timing
 	dog *Watchdog
 	Request
-	giveUp func(cause error) bool
+	giveUp func(waited time.Duration, cause error) bool
 
 	// These count ticks on which the watchdog was on duty, so that neither a pause of the process nor a slow disk is blamed on the vault.
 	age, silence time.Duration
 }
 
 // Begin starts to time the request that dog watches.
-// If it straggles, giveUp should cancel it with the given cause, or return false if no repeat can be afforded.
-func (s *Stragglers) Begin(dog *Watchdog, r Request, giveUp func(cause error) bool) *Timed {
+// At each tick while the request straggles, giveUp may cancel it with the given cause. It reports whether it did.
+func (s *Stragglers) Begin(dog *Watchdog, r Request, giveUp func(waited time.Duration, cause error) bool) *Timed {
 	t := &Timed{timing: timing{began: time.Now()}, dog: dog, Request: r, giveUp: giveUp}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -96,7 +95,7 @@ func (s *Stragglers) Begin(dog *Watchdog, r Request, giveUp func(cause error) bo
 	}
 	if s.out[t] = struct{}{}; !s.ticking {
 		s.ticking = true
-		s.scheduleTick()
+		time.AfterFunc(stragglerTick, s.tick)
 	}
 	return t
 }
@@ -128,33 +127,30 @@ func (s *Stragglers) End(t *Timed, wait time.Duration, err error) {
 func (s *Stragglers) lateness() time.Duration { return leastLateness << s.doublings }
 
 func (s *Stragglers) tick() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for t, cause := range s.find() {
-		if !t.giveUp(cause) {
-			s.mu.Lock()
-			s.repeated--
-			s.mu.Unlock()
+		if s.repeated >= firstRepeats+s.ended/requestsPerRepeat {
+			break
+		}
+		waited := t.age
+		s.mu.Unlock()
+		givenUp := t.giveUp(waited, cause)
+		if s.mu.Lock(); givenUp {
+			delete(s.out, t)
+			if s.repeated++; cause == ErrStraggler { // one probe at a time
+				s.probed = time.Now()
+				break
+			}
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.ticking = len(s.out) > 0; s.ticking {
-		s.scheduleTick()
+		time.AfterFunc(stragglerTick, s.tick)
 	}
 }
 
-// scheduleTick is called under mu.
-func (s *Stragglers) scheduleTick() {
-	s.due = time.Now().Add(stragglerTick)
-	time.AfterFunc(stragglerTick, s.tick)
-}
-
-// find lets one tick pass, and returns the requests to give up. It stops watching those.
+// find lets one tick pass, and returns the requests that could be given up, each with its cause.
 func (s *Stragglers) find() map[*Timed]error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if until := time.Now().Add(busyFor); time.Since(s.due) > stragglerTick && until.After(s.busyUntil) {
-		s.busyUntil = until // this machine is short of processor time, which makes requests uneven whatever the vault does
-	}
 	moving := 0
 	for t := range s.out {
 		received := t.dog.received.Load()
@@ -168,46 +164,31 @@ func (s *Stragglers) find() map[*Timed]error {
 			moving++
 		}
 	}
-	recent := s.recent[:min(s.ended, len(s.recent))]
 	if time.Now().Before(s.busyUntil) {
 		return nil
-	} else if len(recent) == 0 {
-		return s.findFirst()
+	}
+	found, recent := map[*Timed]error{}, s.recent[:min(s.ended, len(s.recent))]
+	if len(recent) == 0 { // there may be no other request, as in a job with few changes, so one is given up on suspicion
+		for t := range s.out {
+			if t.bytes > 0 || s.repeated > 0 {
+				return nil
+			} else if t.age > max(firstLateness, t.Grace) && !t.MayBeSlow {
+				found[t] = ErrStraggler
+			}
+		}
+		return found
 	}
 	latest := slices.MaxFunc(recent, func(a, b timing) int { return a.began.Compare(b.began) })
-	found := map[*Timed]error{}
 	for t := range s.out {
-		if s.repeated >= firstRepeats+s.ended/requestsPerRepeat || !s.straggles(t, recent, latest) {
-			continue
-		}
-		if latest.began.Sub(t.began) > leastLateness/2 {
+		switch {
+		case !s.straggles(t, recent, latest):
+		case latest.began.Sub(t.began) > leastLateness/2:
 			found[t] = errOvertaken
-		} else if (moving == 0 || moving == 1 && t.silence <= s.lateness()) && time.Since(s.probed) > s.lateness() {
-			found[t], s.probed = ErrStraggler, time.Now()
-		} else {
-			continue
+		case (moving == 0 || moving == 1 && t.silence <= s.lateness()) && time.Since(s.probed) > s.lateness():
+			found[t] = ErrStraggler
 		}
-		delete(s.out, t)
-		s.repeated++
 	}
 	return found
-}
-
-// findFirst is find before any request has ended. There may be no other, as on a night with few changes, so one is given up on suspicion.
-func (s *Stragglers) findFirst() map[*Timed]error {
-	for t := range s.out {
-		if t.bytes > 0 {
-			return nil
-		}
-	}
-	for t := range s.out {
-		if s.repeated == 0 && t.age > max(firstLateness, t.Grace) && !t.MayBeSlow {
-			delete(s.out, t)
-			s.repeated++
-			return map[*Timed]error{t: ErrStraggler}
-		}
-	}
-	return nil
 }
 
 // straggles reports whether a request is far behind both the latest one and three quarters of the recent ones.

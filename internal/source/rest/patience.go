@@ -62,7 +62,7 @@ func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, er
 	// A large folder may always be slow to list, so there is one repeat at most. A request with a range may be billed.
 	mayRepeat := !repeat && rangeOf(req) == "" && (req.Body == nil || req.Body == http.NoBody)
 	var decided atomic.Bool // by the answer, or by giving it up
-	began, timed := time.Now(), p.stragglers.Begin(dog, backend.Request{Repeat: repeat, Grace: grace, MayBeSlow: req.Method != http.MethodHead}, func(cause error) bool {
+	began, timed := time.Now(), p.stragglers.Begin(dog, backend.Request{Repeat: repeat, Grace: grace, MayBeSlow: req.Method != http.MethodHead}, func(_ time.Duration, cause error) bool {
 		if !mayRepeat || decided.Swap(true) {
 			return false
 		}
