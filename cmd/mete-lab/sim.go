@@ -26,7 +26,7 @@ func init() { commands = append(commands, simCommand) }
 func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, followers, workers int
-	var trace, places, trusted, seats, misled, uneven bool
+	var trace, places, trusted, seats, misled, uneven, exact bool
 	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -68,6 +68,11 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 			} else if uneven {
 				night = func(seed uint64) sim.Config { return sim.DrawUneven(seed, peers) }
 			}
+			if exact && (places || misled || uneven || seats) {
+				return cli.Usagef("--exact-reads draws nights of its own; leave out --places, --misled, --uneven and --seats")
+			} else if exact {
+				night = func(seed uint64) sim.Config { return sim.DrawExactReads(seed, peers) }
+			}
 			var err error
 			switch drawn := night; {
 			case name != "" && followers > 0:
@@ -83,6 +88,13 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 			}
 			if err != nil {
 				return cli.Usagef("%v", err)
+			}
+			if named := night; exact && name != "" {
+				night = func(seed uint64) sim.Config {
+					c := named(seed)
+					c.Declaration.ExactReads = c.Declaration.Byzantine
+					return c
+				}
 			}
 			if rostered := night; seats {
 				if c := night(seed); c.Rule.Signed() || c.Rule == job.Direct || len(c.Liars)+len(c.Rogues) > 0 || fast != string(sim.Shipped) {
@@ -110,6 +122,7 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 	f.BoolVar(&places, "places", false, "also draw uneven zones and racks, and faults of whole ones; fleets then have 8 to 24 peers")
 	f.BoolVar(&uneven, "uneven", false, "draw nights on uneven links that change speed, with liars that misreport theirs")
 	f.BoolVar(&misled, "misled", false, "draw nights on which some honest peers read wrong bytes from the vault")
+	f.BoolVar(&exact, "exact-reads", false, "let proven liars lower the quorums; drawn nights then all have forgers or misled peers")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
 	f.StringVar(&fast, "fast-path", "shipped", "what the honest peers run beside the backstop: shipped, none or hostile")
@@ -146,13 +159,16 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 	if !night(first).LightDisks {
 		debug.SetGCPercent(800) // a small night leaves almost nothing alive
 	}
-	began, ran, withLiars, failed := time.Now(), 0, 0, 0
+	began, ran, withLiars, withStrikes, failed := time.Now(), 0, 0, 0, 0
 	var slowest []late
 	var results []*sim.Result
 	excused := map[sim.Excuse][]uint64{}
 	sim.Sweep(ctx, first, count, night, workers, func(c sim.Config, r *sim.Result) {
 		if ran++; len(c.Liars) > 0 {
 			withLiars++
+		}
+		if slices.ContainsFunc(r.Peers, func(o sim.Outcome) bool { return o.Struck }) {
+			withStrikes++
 		}
 		if r.Err != nil {
 			failed++
@@ -175,6 +191,9 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 	}
 	fmt.Fprint(out, sim.Summary(results))
 	fmt.Fprintf(out, "%d of the nights had members that lied\n", withLiars)
+	if withStrikes > 0 {
+		fmt.Fprintf(out, "in %d of the nights, convicts lowered the quorums\n", withStrikes)
+	}
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {
 		return fmt.Errorf("%d seeds failed; replay one with --seed N --trace in place of --count", failed)

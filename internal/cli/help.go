@@ -30,7 +30,7 @@ var FlagGroups = []struct{ Title, Flags string }{
 	{"Choosing files", "include exclude files-from files-from-checksums"},
 	{"Faults", "faults beta liars risk rule seed seed-file seed-life patience"},
 	{"The bill", "chunk-size regional-copy max-reads overdraft overdraft-after"},
-	{"Waiving a guard", "allow trust-mtime trust-cache trust-orders ignore-etags skip-unfit-seal skip-weak-checksums skip-unusable-keys accept-coarse-seal hash-was-wrong"},
+	{"Waiving a guard", "allow trust-mtime trust-cache trust-orders exact-reads ignore-etags skip-unfit-seal skip-weak-checksums skip-unusable-keys accept-coarse-seal hash-was-wrong"},
 	{"The process", "timeout linger detach nice"},
 	{"Reports", "json metrics log-format verbose"},
 }

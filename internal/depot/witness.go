@@ -81,6 +81,7 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 		why.Guessed = marks.Guessed && hashed && kind == facts.Told
 	}
 	if kind == facts.Voted || kind == facts.Unopposed {
+		why.ExactReads = j.Declaration.ExactReads
 		if why.Liars = j.Declaration.Liars; w.risky || marks.Risky {
 			why.Risk, why.OrdersKnown = j.Declaration.Risk, j.TrustOrders
 		}

@@ -123,7 +123,7 @@ func (c *coder) file(f, previous *dataset.File) {
 func (c *coder) evidence(e *Evidence) {
 	number(c, &e.At)
 	number(c, &e.Kind)
-	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final)
+	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final, &e.ExactReads)
 	number(c, &e.Job)
 	number(c, &e.Seal)
 	c.text(&e.Host, "")

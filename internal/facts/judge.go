@@ -223,7 +223,7 @@ func (j *Judge) suffices(why *Evidence) bool {
 		if Credulous(j.job) {
 			return true
 		}
-		return Signs(j.job) && !why.Forgeable && why.Liars >= declared.Liars && why.Risk <= declared.Risk &&
+		return Signs(j.job) && !why.Forgeable && why.Liars >= declared.Liars && why.Risk <= declared.Risk && (declared.ExactReads || !why.ExactReads) &&
 			(j.job.TrustOrders || !why.OrdersKnown && !why.SeedUnproven) && (why.Kind == Voted || j.isSelf(why.Reader))
 	}
 	return false

@@ -79,6 +79,7 @@ func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 		"a quorum, directly":               {job: direct, facts: quorate},
 		"a quorum against fewer liars":     {job: quorum, facts: voted(func(e *Evidence) { e.Liars = 0.1 })},
 		"a quorum at more risk":            {job: quorum, facts: voted(func(e *Evidence) { e.Risk = 1e-6 })},
+		"a quorum under --exact-reads":     {job: quorum, facts: voted(func(e *Evidence) { e.ExactReads = true })},
 		"a quorum under known orders":      {job: quorum, facts: voted(func(e *Evidence) { e.OrdersKnown = true })},
 		"a quorum under an unproven seed":  {job: quorum, facts: voted(func(e *Evidence) { e.SeedUnproven = true }), want: held},
 		"a quorum by a forgeable root":     {job: quorum, facts: voted(func(e *Evidence) { e.Forgeable = true })},

@@ -44,20 +44,21 @@ func TestEveryTermChangesTheID(t *testing.T) {
 		Rule: Quorum, Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9}}
 	seen := map[dataset.Hash]string{}
 	for name, change := range map[string]func(*Spec){
-		"nothing":  func(*Spec) {},
-		"roster":   func(s *Spec) { s.Roster[0]++ },
-		"peers":    func(s *Spec) { s.Peers++ },
-		"name":     func(s *Spec) { s.Files[0].Name = "b" },
-		"size":     func(s *Spec) { s.Files[0].Size++ },
-		"version":  func(s *Spec) { s.Files[0].Version = "2" },
-		"checksum": func(s *Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.MD5, "00") },
-		"chunk":    func(s *Spec) { s.ChunkSize++ },
-		"piece":    func(s *Spec) { s.PieceChunks++ },
-		"rule":     func(s *Spec) { s.Rule = Checksum },
-		"beta":     func(s *Spec) { s.Declaration.Beta = 0.31 },
-		"liars":    func(s *Spec) { s.Declaration.Liars = 0.21 },
-		"risk":     func(s *Spec) { s.Declaration.Risk = 1e-8 },
-		"seed":     func(s *Spec) { s.Seed = "x" },
+		"nothing":     func(*Spec) {},
+		"roster":      func(s *Spec) { s.Roster[0]++ },
+		"peers":       func(s *Spec) { s.Peers++ },
+		"name":        func(s *Spec) { s.Files[0].Name = "b" },
+		"size":        func(s *Spec) { s.Files[0].Size++ },
+		"version":     func(s *Spec) { s.Files[0].Version = "2" },
+		"checksum":    func(s *Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.MD5, "00") },
+		"chunk":       func(s *Spec) { s.ChunkSize++ },
+		"piece":       func(s *Spec) { s.PieceChunks++ },
+		"rule":        func(s *Spec) { s.Rule = Checksum },
+		"beta":        func(s *Spec) { s.Declaration.Beta = 0.31 },
+		"liars":       func(s *Spec) { s.Declaration.Liars = 0.21 },
+		"exact reads": func(s *Spec) { s.Declaration.ExactReads = true },
+		"risk":        func(s *Spec) { s.Declaration.Risk = 1e-8 },
+		"seed":        func(s *Spec) { s.Seed = "x" },
 	} {
 		s := base
 		s.Files = slices.Clone(base.Files)

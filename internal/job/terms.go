@@ -59,6 +59,8 @@ var terms = []term{
 		differs: "THEY has a --liars that lets THEIRS of the members lie, and WE one that lets OURS lie"},
 	{name: "risk", value: func(j *Job) string { return fmt.Sprint(j.Declaration.Risk) },
 		differs: "THEY was given --risk THEIRS and WE --risk OURS"},
+	{name: "exact-reads", value: func(j *Job) string { return valueIf(j.Declaration.ExactReads, "yes") }, follows: []wire.Term{termFaults},
+		differs: "only one of THEY and WE was given --exact-reads (THEIRS against OURS)"},
 	{name: termSeed, value: func(j *Job) string { return j.Seed },
 		differs: "THEY has the seed THEIRS (--seed or --seed-file) and WE has OURS"},
 	{name: "chunk-size", value: func(j *Job) string { return strconv.Itoa(j.ChunkSize) },

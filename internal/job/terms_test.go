@@ -30,6 +30,7 @@ func TestADifferenceNamesItsCauseAndNothingThatFollowsFromIt(t *testing.T) {
 		"it was given --faults crash and this node --faults byzantine":          func(s *Spec) { s.Declaration.Byzantine, s.Declaration.Liars, s.Rule = false, 0, Crash },
 		"--beta that lets 4 of the members fail, and this node one that lets 3": func(s *Spec) { s.Declaration.Beta, s.Declaration.Liars = 0.45, 0.45 },
 		"--liars that lets 2":          func(s *Spec) { s.Declaration.Liars = 0.23 },
+		"was given --exact-reads":      func(s *Spec) { s.Declaration.ExactReads = true },
 		"--risk 0.001":                 func(s *Spec) { s.Declaration.Risk = 0.001 },
 		`the seed "new\x1b" (--seed`:   func(s *Spec) { s.Seed = "new\x1b" },
 		"and this node has none":       func(s *Spec) { s.Seed = strings.Repeat("long", 9999) },

@@ -75,6 +75,7 @@ var nights = []night{
 			c.Faults = append(c.Faults, Fault{Kind: Kill, For: 30 * time.Second * time.Duration(n) / time.Duration(c.Peers), Peers: []int{peer}})
 		}
 	}},
+	{"forgers", "f peers run the honest core, and read the same eight forged chunks", forge},
 	{"lull-3", "lull, by three liars", func(c *Config, faulty []int) { attack(c, "lull", faulty[:min(len(faulty), 3)]) }},
 	{"bloat-early", "bloat, on one peer that is up three minutes before the rest", func(c *Config, faulty []int) {
 		c.Liars, c.Attacks = faulty, []string{"bloat"}

@@ -9,6 +9,7 @@
 //	schedule.go  spreading those reads over the job
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
+//	strikes.go   which liars will lower the quorums, under --exact-reads
 //	delegate.go  which reads a slow member leaves to its neighbours
 //	region.go    who reads, where a region buys its own copy
 //	turns.go     under the checksum rule: whose claims to go by
@@ -103,6 +104,7 @@ type Advisor struct {
 
 	pace
 	suspects
+	strikes
 	passes
 	delegation
 	region
@@ -147,6 +149,7 @@ func New(cfg Config) *Advisor {
 	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
 	a.shed, a.adopted, a.dissenters = bitset.New(n), bitset.New(n), bitset.New(a.job.Peers)
+	a.strikes = newStrikes(cfg.View)
 	a.initRegion()
 	a.forGuesses = cfg.Account.Credit() * 5 / 4
 	return a
@@ -182,6 +185,7 @@ func (a *Advisor) Tick() {
 		a.updatePace()
 		a.countArrivals()
 		a.updateSuspects()
+		a.updateStrikes()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updatePasses()
 		a.beginSurvey()

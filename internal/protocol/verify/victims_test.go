@@ -24,9 +24,11 @@ type trial struct {
 
 const trialPieces, target = 64, 63
 
-func newTrial(t *testing.T, liars int) *trial {
+func newTrial(t *testing.T, liars int) *trial { return newTrialWith(t, liars, false) }
+
+func newTrialWith(t *testing.T, liars int, exactReads bool) *trial {
 	c := Config(job.Quorum, 800, 300, 4*trialPieces)
-	c.PieceChunks = 4
+	c.PieceChunks, c.Declaration.ExactReads = 4, exactReads
 	stage := NewStage(c)
 	r := &trial{t: t, roots: map[int]map[dataset.Hash][]int{}}
 	for _, peer := range rand.New(rand.NewPCG(1, 2)).Perm(800) {

@@ -1,0 +1,52 @@
+# Proven liars lower the quorums, under `--exact-reads`
+
+**Decision:** with `--exact-reads`, a convict that a quorum has proved wrong counts as one of the declared liars, so that fewer voters settle every other piece. The switch is off by default.
+
+## The problem
+
+With no hash, 300 forgers among 800 members cost the worst honest member as much as 300 silent ones do: about 125 shares, where a quiet night costs 16.
+The first version, cd9b088, read about 40, because it trusted its own convictions. That [let one flipped bit admit a forgery](bugs/flipped-spot-check-admits-forgery.md).
+A [second attempt](proven-convicts.md) counted convicts by their places in the orders, and fell to a vault that picks its victims after the draw.
+
+## The rule
+
+ℓ is the declared number of liars. Call a member **faulty** if it lies, or if the vault has ever given it wrong bytes in this job.
+
+A convict is **struck** once it has signed two roots for one piece, or once the piece that it lied about has a quorum against its word.
+With s struck peers, where s ≤ ℓ, a root has a quorum if at least two of its voters are not struck, and those voters and the struck together number more than ℓ.
+The two older kinds of quorum remain. The gate, the credit and the ceiling do not change, and nor does the number of done messages that endorse a list.
+
+## Why it adds no risk
+
+Assume that at most ℓ members are faulty. They may be chosen in any way, and at any time. Assume also that no quorum of the two older kinds is false; the chance of that is what `--risk` bounds, with or without the switch.
+Suppose that some peer that runs this program gets a quorum for a false root, and take the first moment at which that happens anywhere. The peer itself may have bad reads.
+
+1. Until then every quorum was true. So a member that is not faulty has been sure only of true roots, and has signed, vouched and testified only to the truth.
+2. A peer that was struck for two roots has signed a false one, so it is faulty.
+3. Any other struck peer has signed a root, or a leaf, that differs from the one under a root that has a quorum. `reviewConviction` makes that comparison, from the signed root or from bytes that it has just hashed.
+   `strikeConvicts` then asks the ledger whether that root has a quorum in this run. That quorum was true, so the peer is faulty. The judge's own reads play no part:
+   a conviction that rests on a bad read is never upheld by a true root, and a read that `--overdraft` lets stand has no quorum.
+4. Each voter for the false root is faulty, by step 1.
+5. The voters that are counted are not struck, so the two sets are disjoint. They have more than ℓ members together, all faulty. That contradicts the assumption.
+
+Nothing here uses the orders, so it does not matter that the vault can pick its victims after the draw. A peer that began under an old seed strikes only by quorums that it may take itself, which are then all counts.
+A pardon clears all strikes. A restart works them out again from the recorded claims and evidence, and trusts no record of a strike. A peer that has struck more than ℓ knows that the assumption is false; its strikes then lower nothing, and the job fails.
+
+## Why it is off by default
+
+Past that assumption the rule fails worse than the default does. By default, members with bad reads add up only if they vote for one root. Here they add up across the job.
+If more than ℓ members read through one stale cache, those that are struck lower the quorum for the rest, and a night that would have failed loudly can end with wrong copies. Nobody need lie for that.
+If some members do lie, they can then settle bytes of their own choice. `verify/victims_test.go` and `sim/stale_region_test.go` hold six such cases, which guard the default; several of them succeed under the switch.
+No rule can tell these nights from the one that the switch makes cheap, since a stale cache and a band of forgers sign the same things. Only the operator can say that there is no such cache.
+
+So that word goes wherever the trust does. It is part of the job's ID, so a member without the switch takes no vote from one with it. It is part of the evidence of each fact that a quorum settles, whether or not
+this peer struck anybody, because its voters may have. A later job without the switch keeps the member's own reads, and votes on everything again.
+
+## What it does not gain
+
+Liars that stay silent are never caught, and cost what they did. With s of 300 struck, a piece needs 301 − s voters, so nothing is saved until about 180 are.
+Followers take no evidence, and so strike nobody. They wait for the endorsed list, and then fetch what they lack.
+
+## Tests
+
+`planted/strikes_test.go` plants thirteen mistakes, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.
