@@ -18,7 +18,7 @@ var inStrikes = []mutant{
 	{"a convict struck twice", "ledger/strikes.go", " || l.struck.Has(peer) {", " {",
 		"ledger.TestTheDeclaredLiarsSettleNothingHoweverManyAreStruck", "settled a root"},
 	{"strikes that outlast a pardon", "ledger/ledger.go", "clear(l.struck)\n\tl.liars, l.convicts, l.struckCount = 0, 0, 0", "l.liars, l.convicts = 0, 0",
-		strikeRule, "the rule says false"},
+		strikeRule, "but the rule says"},
 	{"more struck than may lie", "ledger/strikes.go", "if struck > v.job.Liars {", "if false {",
 		strikeRule, "the rule says false"},
 	{"a strike that prompts no new look", "ledger/settle.go", "int32(l.struckCount)\n", "int32(0)\n",
