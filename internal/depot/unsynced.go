@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/store"
 )
@@ -16,15 +17,16 @@ import (
 
 // The first byte of an entry says what follows it.
 const (
-	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
+	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place, and then the facts of its read
 	partEntry  = 'b' // an offset in 4 bytes, and the bytes that have arrived from there
 	gapEntry   = 'g' // the same for a gap in a draft
 	chunkEntry = 'c' // the same for a spot check
 )
 
-// LogPiece logs the root of a piece that has been read, and is about to be written.
-func (d *Depot) LogPiece(piece int, root dataset.Hash) {
-	d.Jot(piece, append([]byte{pieceEntry}, root[:]...))
+// LogPiece logs the root of a piece that has been read, and is about to be written. The facts go into the same entry,
+// since a full disk or a power cut may keep them from their own log, and a run that finds the piece could not tell who read it.
+func (d *Depot) LogPiece(piece int, root dataset.Hash, reads ...facts.Fact) {
+	d.Jot(piece, facts.Encode(append([]byte{pieceEntry}, root[:]...), reads))
 	d.flushFacts()
 }
 
@@ -98,6 +100,7 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 	offset, data := int(binary.BigEndian.Uint32(j.Note[1:])), j.Note[head:]
 	switch kind, end := j.Note[0], offset+len(data); {
 	case kind == pieceEntry:
+		d.witness.recovered = append(d.witness.recovered, facts.Decode(j.Note[1+len(dataset.Hash{}):])...)
 		if d.takeLogged(j) != nil {
 			d.unread[j.Piece] = append(d.unread[j.Piece], j)
 		}
@@ -149,5 +152,5 @@ func (d *Depot) retryLogged(piece int) error {
 // logged reports whether data is the piece that a pieceEntry names.
 func logged(j *job.Job, entry store.UnsyncedEntry, data []byte) bool {
 	root := j.Root(entry.Piece, data)
-	return slices.Equal(root[:], entry.Note[1:])
+	return root == dataset.Hash(entry.Note[1:])
 }

@@ -24,6 +24,7 @@ type witness struct {
 
 	judged    func() Judgement // the terms of this run
 	published atomic.Bool
+	recovered []facts.Fact // from the unsynced log, until Witness
 
 	mu      sync.Mutex
 	marks   Marks
@@ -54,6 +55,8 @@ func (d *Depot) Witness(p Policy) (err error) {
 	w.judged = sync.OnceValue(func() Judgement { return JudgementOf(d.job, p, retractions) })
 	listed, _ := state.Bytes(state.Job).Written(d.Folder().Out) // if that is unknown, nothing is older
 	w.common.Listed = listed / 1e9
+	_ = w.log.Add(w.recovered...) // the next sync tells
+	w.recovered = nil
 	d.SyncFirst(d.syncFacts)
 	return nil
 }
@@ -212,10 +215,10 @@ func (d *Depot) membersOf(piece int, root dataset.Hash) (members MemberRoots, kn
 	return EncodeMembers(d.job, roots), err == nil && job.JoinRoots(roots) == root
 }
 
-// witnessRead adds the fact that the vault gave this peer data, which lies at an offset in a file. root is its root, or zero if that is not known.
-func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Hash, partial, twice bool) {
+// witnessRead adds and returns the fact that the vault gave this peer data, which lies at an offset in a file. root is its root, or zero if that is not known.
+func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Hash, partial, twice bool) []facts.Fact {
 	if d.witness.log == nil || len(data) == 0 || d.job.Files[file].Seal {
-		return
+		return nil
 	}
 	f := facts.Fact{File: facts.Key(d.job.Files[file]), Off: offset, Len: int64(len(data)), Hasher: d.job.HasherOf(file), Hash: root, Why: d.evidence(facts.Read, file, d.witness.log.Now())}
 	f.Why.Partial, f.Why.Twice, f.Why.Unpinned = partial, twice, partial && f.Why.Seal != 0
@@ -224,10 +227,11 @@ func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Ha
 		f.Hash = f.Hasher.Sum(f.File.Size, offset, data)
 	}
 	_ = d.witness.log.Add(f) // the next sync tells
+	return []facts.Fact{f}
 }
 
 // witnessServed is witnessRead for the chunks from one offset of an extent to another that the vault gave a Reading. data is the piece's.
-func (d *Depot) witnessServed(r *Reading, e *filling, from, to int, data []byte, root dataset.Hash, partial, twice bool) {
+func (d *Depot) witnessServed(r *Reading, e *filling, from, to int, data []byte, root dataset.Hash, partial, twice bool) (reads []facts.Fact) {
 	for from < to {
 		end := from
 		for end < to && r.served(e, end) {
@@ -236,9 +240,10 @@ func (d *Depot) witnessServed(r *Reading, e *filling, from, to int, data []byte,
 		if end-from < e.Size {
 			root = dataset.Hash{}
 		}
-		d.witnessRead(e.File, e.Offset+int64(from), e.Of(data)[from:end], root, partial, twice)
+		reads = append(reads, d.witnessRead(e.File, e.Offset+int64(from), e.Of(data)[from:end], root, partial, twice)...)
 		from = d.job.Layout.BilledEnd(e.Extent, end)
 	}
+	return reads
 }
 
 // witnessArrived is for a Reading that is not whole yet. The depot's lock is held.
@@ -253,10 +258,11 @@ func (d *Depot) witnessArrived(r *Reading) {
 }
 
 // NoteOwnRead follows a Reading that has given these bytes, which have this root, and have passed every check that their reader makes.
-func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) {
+// It returns the facts, for LogPiece.
+func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads []facts.Fact) {
 	w := &d.witness
 	if w.log == nil {
-		return
+		return nil
 	}
 	roots := []dataset.Hash{root}
 	if d.job.Layout.Piece(r.Piece).Pack {
@@ -273,11 +279,12 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) {
 		if !r.gapped {
 			root = roots[i]
 		}
-		d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)
+		reads = append(reads, d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)...)
 	}
 	if d.job.Rule == job.Direct && w.common.Seal != 0 { // which holds each read to its table
 		d.testify(r.Piece, facts.Sealed, w.log.Now(), func(nth int) dataset.Hash { return roots[nth] })
 	}
+	return reads
 }
 
 // flushFacts keeps a kill from losing the facts about what has just been put in the unsynced log.

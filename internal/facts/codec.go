@@ -233,3 +233,26 @@ func decodeRetraction(record []byte) (r Retraction) {
 	}
 	return r
 }
+
+// Encode appends facts to some bytes, for a caller who keeps them outside a log for a while.
+func Encode(dst []byte, list []Fact) []byte {
+	for len(list) > 0 {
+		first := list[0]
+		b := newBatch(first.Why, first.Hasher)
+		for ; len(list) > 0 && *list[0].Why == *first.Why && list[0].Hasher == first.Hasher; list = list[1:] {
+			b.add(list[0])
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(len(b.bytes)-1)), b.bytes[1:]...)
+	}
+	return dst
+}
+
+// Decode undoes Encode.
+func Decode(encoded []byte) (list []Fact) {
+	for c := (coder{bytes: encoded, reading: true}); len(c.bytes) > 0 && !c.damaged; {
+		var size uint64
+		number(&c, &size)
+		list = decodeFacts(list, c.take(size))
+	}
+	return list
+}

@@ -115,11 +115,11 @@ func (v *Vault) finish(r *pieceRead) {
 		r.young.Reset(quickWrite)
 	}
 	v.onDisk.Add(1)
-	if v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {
+	if reads := v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {
 		read.Unproved = true
 		v.depot.EndUnproved(r.Reading)
 	} else {
-		v.depot.LogPiece(r.Piece, read.Root)
+		v.depot.LogPiece(r.Piece, read.Root, reads...)
 	}
 	v.host.Step(read)
 	v.onDisk.Add(-1)

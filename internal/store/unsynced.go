@@ -27,7 +27,10 @@ type unsyncedLog struct {
 	size int64
 }
 
-// Jot keeps a note on a piece, of at most its size and 64 bytes, for Recovered.Jotted. It fails silently.
+// jotSlack is how much longer than its piece a note may be. The facts about a pack of tiny files are far larger than the pack.
+const jotSlack = 4 << 20
+
+// Jot keeps a note on a piece, for Recovered.Jotted. It fails silently.
 func (s *Store) Jot(piece int, note []byte) {
 	s.logUnsynced(s.framer.Append(nil, binary.BigEndian.AppendUint32(nil, uint32(piece)), note))
 }
@@ -74,7 +77,7 @@ func ScanUnsynced(out string, job dataset.Hash, layout *dataset.Layout, each fun
 
 func (h home) scanUnsynced(f state.Framer, layout *dataset.Layout, each func(UnsyncedEntry)) (end int64, err error) {
 	const head = 4
-	return f.ScanFile(h.fs, h.path(state.Unsynced), head+layout.PieceSize()+64, func(entry []byte) {
+	return f.ScanFile(h.fs, h.path(state.Unsynced), head+layout.PieceSize()+jotSlack, func(entry []byte) {
 		if len(entry) > head && binary.BigEndian.Uint32(entry) < uint32(layout.Pieces()) {
 			each(UnsyncedEntry{Piece: int(binary.BigEndian.Uint32(entry)), Note: entry[head:]})
 		}
