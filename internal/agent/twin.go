@@ -14,6 +14,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/replica"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -56,7 +57,7 @@ func (a *agent) dropTwins(but version) (dropped bool) {
 	}
 	all, _ := a.versions.list()
 	for _, v := range all {
-		dropped = v != but && store.DropTwin(a.versions.path(v)) || dropped
+		dropped = v != but && replica.DropTwin(a.versions.path(v)) || dropped
 	}
 	return dropped
 }
@@ -95,7 +96,7 @@ func (t *target) tendTwin(ctx context.Context) {
 		if backoff.Sleep(ctx, twinDelay) != nil {
 			return
 		} else if err := t.buildTwin(ctx, v); err != nil && ctx.Err() == nil {
-			store.DropTwin(t.versions.path(v))
+			replica.DropTwin(t.versions.path(v))
 			t.Log.Info("the next release is not being prepared for, so it will take longer", "why", err)
 		}
 	})
@@ -117,8 +118,12 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 }
 
 func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(string, int64) bool) error {
+	overrides, err := a.versions.overrides()
+	if err != nil {
+		return err
+	}
 	began := time.Now()
-	return store.BuildTwin(nil, root, store.TwinPlan{Copy: worthCopying, Step: func() error {
+	return replica.BuildTwin(root, store.TwinPlan{Copy: worthCopying, Link: a.HardLinks, Overrides: overrides, Step: func() error {
 		if free, size := a.versions.space(); free < size/8 {
 			return errNoRoomForTwin
 		}

@@ -120,8 +120,15 @@ func (d *Depot) GiveUp(piece int) {
 }
 
 // KeptChunks counts those that a Reading of a pack found here, and so did not pay for. It is 0 for any other piece.
-func (r *Reading) KeptChunks() int {
-	if len(r.extents) < 2 {
+func (d *Depot) KeptChunks(r *Reading) (chunks int) {
+	if r.unread != nil {
+		for e := range d.job.Layout.Extents(r.Piece) {
+			if !d.Fills(r, e.File) {
+				chunks += e.Chunks
+			}
+		}
+		return chunks
+	} else if len(r.extents) < 2 {
 		return 0
 	}
 	return len(r.salvaged)

@@ -2,9 +2,11 @@ package depot
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/facts"
 	"mete/internal/job"
@@ -30,6 +32,7 @@ type witness struct {
 	marks   Marks
 	settles []settle            // that the next sync turns into facts
 	members map[int]MemberRoots // of the packs that are still to gain evidence
+	proven  bitset.Set          // see Legacy
 	idle    bool                // the copy was finished before this run, and no piece has been written since
 }
 
@@ -114,12 +117,31 @@ func (d *Depot) testify(piece int, kind facts.Kind, at int64, root func(nth int)
 	nth := 0
 	for e := range d.job.Layout.Extents(piece) {
 		f := &d.job.Files[e.File]
-		if !f.Seal && (kind != facts.Summed || f.Checksum.Known() && !d.job.LeftToReader(e.File)) {
+		if !f.Seal && !d.isProven(e.File) && (kind != facts.Summed || f.Checksum.Known() && !d.job.LeftToReader(e.File)) {
 			// A failure to write is for the next sync to report.
 			_ = d.witness.log.Add(facts.Fact{File: facts.Key(*f), Off: e.Offset, Len: int64(e.Size), Hasher: d.job.HasherOf(e.File), Hash: root(nth), Why: d.evidence(kind, e.File, at)})
 		}
 		nth++
 	}
+}
+
+// Inherit takes over what an import has found. Call it before any piece is read or written.
+func (d *Depot) Inherit(l Legacy) { d.witness.proven, d.stays = slices.Clone(l.Proven), l.Stays }
+
+// IsProvenPack reports whether a piece is a pack whose files have all come unread from a finished copy, with their facts.
+func (d *Depot) IsProvenPack(piece int) bool {
+	for e := range d.job.Layout.Extents(piece) {
+		if !d.isProven(e.File) {
+			return false
+		}
+	}
+	return d.job.Layout.Piece(piece).Pack && d.job.Rule == job.Seal
+}
+
+func (d *Depot) isProven(file int) bool {
+	d.witness.mu.Lock()
+	defer d.witness.mu.Unlock()
+	return d.witness.proven != nil && d.witness.proven.Has(file)
 }
 
 // witnessWrite comes before a piece is written. members is nil unless it is a pack.
@@ -128,7 +150,13 @@ func (d *Depot) witnessWrite(p store.Piece, why step.Evidence, stamp int64, memb
 	if w.log == nil {
 		return
 	}
+	asClaimed := d.InPlace(p.Index) != nil
 	w.mu.Lock()
+	for e := range d.job.Layout.Extents(p.Index) {
+		if w.proven != nil && !asClaimed {
+			w.proven.Remove(e.File)
+		}
+	}
 	if w.idle { // a full disk may have kept the import from saying on whose terms this repair is made
 		w.idle = false
 		NoteJudged(d.Store, w.judged(), w.marks)
@@ -266,9 +294,12 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads [
 	}
 	roots := []dataset.Hash{root}
 	if d.job.Layout.Piece(r.Piece).Pack {
-		roots = d.job.ExtentRoots(r.Piece, data)
+		roots = d.rootsOf(r, data)
 	}
 	d.mu.Lock()
+	if r.unread != nil {
+		d.noteBeside(r, root, roots)
+	}
 	for i := range r.extents {
 		r.extents[i].witnessed = r.extents[i].Size
 	}
@@ -277,7 +308,7 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads [
 		e := &r.extents[i]
 		var root dataset.Hash
 		if !r.gapped {
-			root = roots[i]
+			root = roots[e.nth]
 		}
 		reads = append(reads, d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)...)
 	}

@@ -17,6 +17,7 @@ const (
 	factsRecord      = 'f' // some Evidence, a Hasher, and then any number of facts
 	retractionRecord = 'x'
 	compactedRecord  = 'c' // the records before it were written by Compact
+	clockRecord      = 'k' // it says only that no fact in the base is later
 )
 
 // maxRecord bounds a record. recordTarget is the size from which no more facts are put in one.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -79,30 +80,75 @@ func (l *Log) Compact(j *job.Job, t Terms, read ReadFunc, heirs []*Log) error {
 	if summary.Compacted {
 		return nil
 	}
-	judge, index, find := NewJudge(j, t, summary.Retractions), NewIndex(len(j.Files)), dataset.NewIndex(j.Files).Finder()
-	defer index.Close()
-	_, err := Scan(l.folder, func(record []Fact) {
-		for facts := range ByFile(record) {
-			file, ok := find(facts[0].File.Name)
-			if ok && (judge.Same(file, facts[0]) || judge.mayBeOtherwiseNamed(file, facts[0])) {
-				index.Add(file, facts)
-				continue
-			}
-			for _, heir := range heirs {
-				_ = heir.Add(facts...) // its Sync tells
+	c := compaction{Log: l, judge: NewJudge(j, t, summary.Retractions), read: read, was: summary, heirs: heirs}
+	tail, _, _ := disk.Stat(l.folder.FS, l.folder.Path(state.Facts))
+	base, _, _ := disk.Stat(l.folder.FS, l.folder.Path(state.FactsBase))
+	if c.large = tail.Size >= leastBase || BaseID(l.folder) != 0; tail.Size < base.Size/worthRewriting {
+		if err := c.run(true); err != errStaleBase {
+			return err
+		}
+	}
+	return c.run(false)
+}
+
+// A log gets a base once it has leastBase bytes. The base is written anew when the rest of the log, or the facts in
+// the base that are of no more use, have come to its size divided by worthRewriting.
+const leastBase, worthRewriting = 64 << 10, 4
+
+var errStaleBase = errors.New("the base must be written anew")
+
+// A compaction is one call of Compact, whose caller holds syncing and writing.
+type compaction struct {
+	*Log
+	judge *Judge
+	read  ReadFunc
+	was   Summary
+	heirs []*Log
+	large bool
+}
+
+// run concludes the facts of every file, or with keepBase only of those that have any outside the base.
+func (c *compaction) run(keepBase bool) error {
+	j := c.judge.job
+	base, tail, find := NewIndex(len(j.Files)), NewIndex(len(j.Files)), dataset.NewIndex(j.Files).Finder()
+	defer base.Close()
+	defer tail.Close()
+	kept, dead, open := 0, 0, false
+	into := func(index *Index) func([]Fact) {
+		return func(record []Fact) {
+			for facts := range ByFile(record) {
+				file, ok := find(facts[0].File.Name)
+				same, stays := ok && c.judge.Same(file, facts[0]), keepBase && index == base
+				switch {
+				case !same && !(ok && c.judge.mayBeOtherwiseNamed(file, facts[0])):
+					for _, heir := range c.heirs {
+						_ = heir.Add(facts...) // its Sync tells
+					}
+					if stays {
+						dead++
+					}
+				case stays && !tail.Has(file):
+					kept, open = kept+1, open || same && !facts[0].Why.Final && !facts[0].Why.Partial
+				default:
+					index.Add(file, facts)
+				}
 			}
 		}
-	})
-	for _, heir := range heirs {
-		for _, r := range summary.Retractions {
+	}
+	_, err := ScanTail(c.folder, into(tail))
+	err = cmp.Or(err, ScanBase(c.folder, into(base)))
+	for _, heir := range c.heirs {
+		for _, r := range c.was.Retractions {
 			heir.Retract(r)
 		}
 		err = cmp.Or(err, heir.Sync())
 	}
 	if err != nil {
 		return err
+	} else if keepBase && (open || dead > kept/worthRewriting) {
+		return errStaleBase
 	}
-	return l.replace(judge, index, read, summary)
+	return c.replace(base, tail, keepBase)
 }
 
 // mayBeOtherwiseNamed reports whether a fact may be about a file's very bytes, under the other kind of version. A seal's
@@ -115,47 +161,75 @@ func (j *Judge) mayBeOtherwiseNamed(file int, f Fact) bool {
 	return j.seal != 0 && f.File.Object != "" && j.Related(file, f)
 }
 
-// replace writes both files anew. The caller holds syncing and writing.
-func (l *Log) replace(judge *Judge, index *Index, read ReadFunc, was Summary) error {
-	next := &Log{folder: l.folder, names: [...]state.Name{state.Facts + disk.TempSuffix, state.FactsCopy + disk.TempSuffix}, batches: map[batchKey]*batch{}}
-	defer l.folder.Remove(next.names[:]...)
-	defer next.Close()
-	err := l.folder.Remove(next.names[:]...)
-	names, wide := dataset.NewIndex(judge.job.Files), 0
-	for _, r := range slices.Backward(was.Retractions) {
+// draft returns an empty log that will take the place of two files.
+func (c *compaction) draft(names [2]state.Name) (*Log, error) {
+	next := &Log{folder: c.folder, names: [...]state.Name{names[0] + disk.TempSuffix, names[1] + disk.TempSuffix}, batches: map[batchKey]*batch{}}
+	return next, c.folder.Remove(next.names[:]...)
+}
+
+// replace writes the files anew. A new base comes first, so that a crash leaves some facts twice, and loses none.
+func (c *compaction) replace(base, tail *Index, keepBase bool) error {
+	next, err := c.draft(logNames)
+	bulk, drafts := next, []*Log{next}
+	if c.large && !keepBase && err == nil {
+		bulk, err = c.draft(baseNames)
+		drafts = []*Log{bulk, next}
+	}
+	for _, d := range drafts {
+		defer c.folder.Remove(d.names[:]...)
+		defer d.Close()
+	}
+	files := c.judge.job.Files
+	names, wide := dataset.NewIndex(files), 0
+	for _, r := range slices.Backward(c.was.Retractions) {
 		if r.File == nil {
 			wide++
 		}
-		if r.File == nil && wide <= keptWide || r.File != nil && names.Has(r.File.Name) {
+		if keepBase || r.File == nil && wide <= keptWide || r.File != nil && names.Has(r.File.Name) {
 			next.frames = append(retractionFrame(r), next.frames...)
 		}
 	}
-	for file := 0; file < len(judge.job.Files) && err == nil; file++ {
-		var facts []Fact
-		if facts, err = index.Of(file); err == nil {
-			facts, more := judge.conclude(file, facts, read, was.Clock)
+	for file := 0; file < len(files) && err == nil; file++ {
+		older, err1 := base.Of(file)
+		newer, err2 := tail.Of(file)
+		if err = cmp.Or(err1, err2); err == nil && len(older)+len(newer) > 0 {
+			facts, more := c.judge.conclude(file, append(older, newer...), c.read, c.was.Clock)
 			for _, r := range more {
 				next.Retract(r)
 			}
-			err = next.Add(judge.Prune(file, facts)...)
+			bulk.urgent = true // the second file must be whole, and durable
+			err = bulk.Add(c.judge.Prune(file, facts)...)
 		}
-		next.urgent = true // the second file must be whole, and durable
 	}
-	if err == nil {
-		err = next.Flush()
+	clock := max(c.was.Clock, next.summary.Clock)
+	if clock > c.was.Clock && bulk != next && err == nil { // the old files may outlast a crash, and a retraction must then cover the new base
+		frame := framer.Append(nil, binary.AppendUvarint([]byte{clockRecord}, uint64(clock)), nil)
+		if err = c.write(0, frame); err == nil {
+			err = disk.Fatal(c.files[0].Sync())
+		}
 	}
-	next.frames, next.urgent = framer.Append(nil, binary.AppendUvarint([]byte{compactedRecord}, uint64(max(was.Clock, next.summary.Clock))), nil), true
-	if err = cmp.Or(err, next.Sync(), l.folder.CheckLock(), l.closeFiles()); err != nil {
+	for _, d := range drafts {
+		d.urgent = true
+		err = cmp.Or(err, d.Flush())
+		d.mark(compactedRecord, clock)
+		err = cmp.Or(err, d.Sync())
+	}
+	if err = cmp.Or(err, c.folder.CheckLock(), c.closeFiles()); err != nil {
 		return err
 	}
-	for n, name := range next.names {
-		err = errors.Join(err, l.folder.FS.Rename(l.folder.Path(name), l.folder.Path(l.names[n])))
+	for _, d := range drafts {
+		for _, name := range d.names {
+			err = cmp.Or(err, c.folder.FS.Rename(c.folder.Path(name), strings.TrimSuffix(c.folder.Path(name), disk.TempSuffix)))
+		}
+		if err = cmp.Or(err, disk.Fatal(c.folder.FS.SyncDir(c.folder.Dir))); err != nil {
+			break
+		}
 	}
-	l.mu.Lock()
-	l.summary.Clock, l.summary.Retractions = max(l.summary.Clock, next.summary.Clock), append(l.summary.Retractions, next.summary.Retractions...)
-	l.summary.Compacted = err == nil && len(l.frames)+len(l.batches) == 0
-	l.mu.Unlock()
-	return cmp.Or(err, disk.Fatal(l.folder.FS.SyncDir(l.folder.Dir)))
+	c.mu.Lock()
+	c.summary.Clock, c.summary.Retractions = max(c.summary.Clock, clock), append(c.summary.Retractions, next.summary.Retractions...)
+	c.summary.Compacted = err == nil && len(c.frames)+len(c.batches) == 0
+	c.mu.Unlock()
+	return err
 }
 
 // conclude returns a file's facts as they stand once the job has published it, and retractions at a time for any that its bytes belie.

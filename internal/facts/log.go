@@ -1,12 +1,14 @@
 package facts
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
 	"sync"
 
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
@@ -15,7 +17,10 @@ import (
 
 // The log is two files with the same records, so that no one bad block or lost file loses any. A lost fact
 // costs only a fetch, so the second file is synced only for a retraction, whose loss could give a wrong copy.
-var logNames = [2]state.Name{state.Facts, state.FactsCopy}
+//
+// A large log has a base too, which is another such pair. That holds only facts, and is never added to. So a sync that
+// changes few files writes few facts, and the versions of an agent share the rest.
+var logNames, baseNames = [2]state.Name{state.Facts, state.FactsCopy}, [2]state.Name{state.FactsBase, state.FactsBaseCopy}
 
 var framer = state.NewFramer(dataset.Hash{'f', 'a', 'c', 't', 's', 1})
 
@@ -33,16 +38,88 @@ type Summary struct {
 
 // Scan reads the log in a state folder, and changes nothing. It calls visit, unless that is nil, with some facts at a time.
 // The slice is only lent. A fact may come more than once. A folder with no log has no facts.
-func Scan(folder state.Folder, visit func([]Fact)) (s Summary, err error) {
-	var list []Fact
-	var sizes [len(logNames)]int64
-	for n, name := range logNames {
+func Scan(folder state.Folder, visit func([]Fact)) (Summary, error) {
+	if visit != nil {
+		if err := ScanBase(folder, visit); err != nil {
+			return Summary{}, err
+		}
+	}
+	return ScanTail(folder, visit)
+}
+
+// ScanBase is Scan for the base alone, and ScanTail for all the rest.
+func ScanBase(folder state.Folder, visit func([]Fact)) error {
+	_, err := scan(folder, baseNames, visit)
+	return err
+}
+
+func ScanTail(folder state.Folder, visit func([]Fact)) (Summary, error) {
+	return scan(folder, logNames, visit)
+}
+
+// BaseID identifies the base of a log, wherever it is linked. It is zero if there is none.
+func BaseID(folder state.Folder) (id uint64) {
+	for _, name := range baseNames {
+		info, _, _ := disk.Stat(folder.FS, folder.Path(name))
+		id = id*0x9e3779b97f4a7c15 + info.ID
+	}
+	return id
+}
+
+// TakeBase gives a log that has no base that of another. The log must have the other's retractions and its clock.
+func (l *Log) TakeBase(from state.Folder) error {
+	l.mark(clockRecord, l.Now())
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	for _, name := range baseNames {
+		was, to := from.Path(name), l.folder.Path(name)
+		if err := l.folder.FS.Link(was, to); err == nil || disk.Missing(err) {
+			continue
+		} else if err = disk.Replace(l.folder.FS, to, to+disk.TempSuffix, func(f disk.File) error { return disk.CopyInto(l.folder.FS, f, was) }); err != nil {
+			return disk.Explain(err)
+		}
+	}
+	return disk.Fatal(l.folder.FS.SyncDir(l.folder.Dir))
+}
+
+// mark adds a record that has only a time, and that both files get.
+func (l *Log) mark(kind byte, at int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.frames, l.urgent = framer.Append(l.frames, binary.AppendUvarint([]byte{kind}, uint64(at)), nil), true
+}
+
+// A decoder turns records into facts on several cores, and visits them in order.
+type decoder struct {
+	visit   func([]Fact)
+	records [][]byte
+}
+
+func (d *decoder) add(record []byte) {
+	if d.records = append(d.records, bytes.Clone(record)); len(d.records) == 256 {
+		d.flush()
+	}
+}
+
+func (d *decoder) flush() {
+	for list := range background.Ahead(len(d.records), func(n int, spare []Fact) []Fact { return decodeFacts(spare[:0], d.records[n]) }) {
+		d.visit(list)
+	}
+	d.records = d.records[:0]
+}
+
+func scan(folder state.Folder, names [2]state.Name, visit func([]Fact)) (s Summary, err error) {
+	facts := decoder{visit: visit}
+	defer facts.flush()
+	var sizes [len(names)]int64
+	for n, name := range names {
 		info, _, err := disk.Stat(folder.FS, folder.Path(name))
 		if sizes[n] = info.Size; err != nil {
 			return s, err
 		}
 	}
-	for _, name := range logNames {
+	for _, name := range names {
 		var intact int64
 		_, err = framer.ScanFile(folder.FS, folder.Path(name), maxRecord, func(record []byte) {
 			intact += framer.Size(record)
@@ -51,8 +128,7 @@ func Scan(folder state.Folder, visit func([]Fact)) (s Summary, err error) {
 			if record[0] == retractionRecord {
 				s.Retractions, at = append(s.Retractions, decodeRetraction(record[1:])), at+1
 			} else if record[0] == factsRecord && visit != nil {
-				list = decodeFacts(list[:0], record[1:])
-				visit(list)
+				facts.add(record[1:])
 			}
 			s.Clock = max(s.Clock, int64(at))
 		})

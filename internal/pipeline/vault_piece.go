@@ -110,7 +110,7 @@ func (v *Vault) finish(r *pieceRead) {
 		v.host.Stop(err)
 		return
 	}
-	read.Parallel, read.Unbilled = v.parallel(), r.KeptChunks()
+	read.Parallel, read.Unbilled = v.parallel(), v.depot.KeptChunks(r.Reading)
 	if r.young != nil && r.young.Stop() {
 		r.young.Reset(quickWrite)
 	}
@@ -140,7 +140,7 @@ func (v *Vault) finish(r *pieceRead) {
 
 // check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.
 func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
-	read.Root, read.Part = v.job.HashArriving(r.Piece, r.Data)
+	read.Root, read.Part = v.depot.Root(r.Reading, r.Data)
 	suspects := v.depot.Guesses(r.Piece)
 	if v.cfg.Table != nil {
 		suspects = append(suspects, slices.Collect(v.job.Layout.Extents(r.Piece)))
@@ -154,7 +154,7 @@ func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
 			return err
 		}
 		v.depot.ReadAgain(r.Reading, extents)
-		read.Root, read.Part = v.job.Hash(r.Piece, r.Data)
+		read.Root, read.Part = v.depot.Root(r.Reading, r.Data)
 	}
 	if v.cfg.Table != nil && v.sealRefuses(r.Piece, read.Root) {
 		return errors.New(v.job.SealMisfit(r.Piece))
@@ -165,7 +165,7 @@ func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
 		}
 	}
 	if err = v.checkWholeFiles(r, read); &read.Data[0] != &r.Data[0] { // a later read may have corrected it
-		read.Root, read.Part = v.job.Hash(r.Piece, read.Data)
+		read.Root, read.Part = v.depot.Root(r.Reading, read.Data)
 	}
 	return err
 }
@@ -181,7 +181,7 @@ func (v *Vault) checkWholeFiles(piece *pieceRead, read *step.PieceRead) error {
 	r := piece.request
 	var failed []dataset.Extent
 	for e := range v.job.Layout.Extents(read.Piece) {
-		if f := v.job.Files[e.File]; f.Checksum.Known() && int64(e.Size) == f.Size {
+		if f := v.job.Files[e.File]; f.Checksum.Known() && int64(e.Size) == f.Size && v.depot.Fills(piece.Reading, e.File) {
 			if match, err := v.matches(r.wanted, e.File, e.Of(read.Data)); err != nil {
 				return err
 			} else if !match {

@@ -64,8 +64,7 @@ func finishedCopies(out string, places []*place, finished bool) (folders []strin
 // knowledge is what the logs say about the files that a job lacks.
 type knowledge struct {
 	judge        *facts.Judge
-	logs         []state.Folder // the oldest first, and the job's own last
-	scanning     string         // the output whose log each is reading
+	logs         []factLog // the oldest first, and the job's own last
 	own, foreign *facts.Index
 	renamed      map[string][]int32 // by each other name that a file has facts under
 }
@@ -75,49 +74,89 @@ func (k *knowledge) close() {
 	k.foreign.Close()
 }
 
-// each calls visit with the facts in all the logs, a file's at a time, and with the index that they belong in.
-func (k *knowledge) each(visit func(*facts.Index, []facts.Fact)) (summaries []facts.Summary, err error) {
-	for n, log := range k.logs {
-		index := k.foreign
-		if k.scanning = log.Out; n == len(k.logs)-1 {
-			index = k.own
-		}
-		summary, err := facts.Scan(log, func(record []facts.Fact) {
-			for some := range facts.ByFile(record) {
-				visit(index, some)
-			}
-		})
-		if summaries = append(summaries, summary); err != nil {
-			return nil, err
+// A factLog is the base of a log of facts, or the rest of one.
+type factLog struct {
+	state.Folder
+	base      uint64 // see facts.BaseID
+	own, last bool   // the job has it, and the copy that the job follows has it
+}
+
+// add lists a log, unless it is known. Several versions may have one base.
+func (k *knowledge) add(folder state.Folder, own, last bool) {
+	logs := []factLog{{folder, 0, own, last}}
+	if base := facts.BaseID(folder); base != 0 {
+		logs = append([]factLog{{folder, base, own, last}}, logs...)
+	}
+	for _, log := range logs {
+		if at := slices.IndexFunc(k.logs, func(other factLog) bool { return other.base == log.base && (log.base != 0 || other.Out == log.Out) }); at >= 0 {
+			k.logs[at].own, k.logs[at].last = k.logs[at].own || own, k.logs[at].last || last
+		} else {
+			k.logs = append(k.logs, log)
 		}
 	}
-	return summaries, nil
+}
+
+// each calls visit with the facts in all the logs, a file's at a time, and with the index that they belong in.
+func (k *knowledge) each(visit func(factLog, *facts.Index, []facts.Fact)) error {
+	for _, log := range k.logs {
+		index := k.foreign
+		if log.own {
+			index = k.own
+		}
+		visitAll := func(record []facts.Fact) {
+			for some := range facts.ByFile(record) {
+				visit(log, index, some)
+			}
+		}
+		var err error
+		if log.base != 0 {
+			err = facts.ScanBase(log.Folder, visitAll)
+		} else {
+			_, err = facts.ScanTail(log.Folder, visitAll)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // learn reads the logs of the job and of all its places.
 func (h *importer) learn() error {
 	j := h.job
-	k := &knowledge{judge: facts.NewJudge(j, h.policy.Terms(), nil), own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}}
+	k := &knowledge{own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}}
 	h.known = k
+	own, last := state.At(disk.OS, h.out), ""
+	if h.store != nil {
+		last = h.store.LastCopy()
+	}
 	for _, p := range slices.Backward(h.places) {
-		out := p.output()
-		if err := legacy.Convert(out); err != nil {
+		if err := legacy.Convert(p.output()); err != nil {
 			return err
 		}
-		for _, log := range []state.Folder{state.At(disk.OS, out), state.At(disk.OS, p.out)} {
-			if log.Out != h.out && !slices.ContainsFunc(k.logs, func(other state.Folder) bool { return other.Out == log.Out }) {
-				k.logs = append(k.logs, log)
+		for _, out := range []string{p.output(), p.out} {
+			if out != h.out {
+				k.add(state.At(disk.OS, out), false, out == last)
 			}
 		}
 	}
-	k.logs = append(k.logs, state.At(disk.OS, h.out))
+	k.add(own, true, h.out == last)
+	if err := h.takeRetractions(); err != nil {
+		return err
+	}
+	if at := slices.IndexFunc(k.logs, func(log factLog) bool { return log.last && log.base != 0 }); at >= 0 && facts.BaseID(own) == 0 {
+		if err := h.log.TakeBase(k.logs[at].Folder); err != nil {
+			return err
+		}
+		k.logs[at].own = true
+	}
 	names, accounted := dataset.NewIndex(j.Files), bitset.New(len(j.Files))
 	find := names.Finder()
-	summaries, err := k.each(func(index *facts.Index, some []facts.Fact) {
+	err := k.each(func(log factLog, index *facts.Index, some []facts.Fact) {
 		file, ok := find(some[0].File.Name)
 		if !ok || !h.lacksFile(file) {
 			return
-		} else if h.store != nil && k.scanning == h.store.LastCopy() {
+		} else if log.last {
 			h.noteLast(file, some)
 		}
 		if some[0].File.Size != j.Files[file].Size {
@@ -133,7 +172,6 @@ func (h *importer) learn() error {
 	if err != nil {
 		return err
 	}
-	h.takeRetractions(summaries, names)
 	if err := h.findRenamed(names, accounted); err != nil {
 		return err
 	}
@@ -146,14 +184,21 @@ func (h *importer) learn() error {
 }
 
 // takeRetractions gives the judge those of every log. They follow the facts into the job's own.
-func (h *importer) takeRetractions(summaries []facts.Summary, names dataset.Index) {
+func (h *importer) takeRetractions() error {
 	type value struct {
 		facts.Retraction
 		file dataset.File
 	}
 	var all []facts.Retraction
 	seen := map[value]bool{}
-	for n, summary := range slices.Backward(summaries) {
+	for _, log := range slices.Backward(h.known.logs) {
+		if log.base != 0 {
+			continue
+		}
+		summary, err := facts.ScanTail(log.Folder, nil)
+		if err != nil {
+			return err
+		}
 		for _, r := range summary.Retractions {
 			v := value{Retraction: r}
 			if r.File != nil {
@@ -161,7 +206,7 @@ func (h *importer) takeRetractions(summaries []facts.Summary, names dataset.Inde
 			}
 			if seen[v] {
 				continue
-			} else if seen[v], all = true, append(all, r); h.log != nil && n < len(summaries)-1 {
+			} else if seen[v], all = true, append(all, r); h.log != nil && !log.own {
 				h.log.Retract(r)
 			}
 		}
@@ -170,6 +215,7 @@ func (h *importer) takeRetractions(summaries []facts.Summary, names dataset.Inde
 		}
 	}
 	h.known.judge = facts.NewJudge(h.job, h.policy.Terms(), all)
+	return nil
 }
 
 // A clue may identify a file as one that had another name.
@@ -221,7 +267,7 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 	}
 	slices.SortFunc(leads, func(a, b lead) int { return cmp.Compare(a.clue, b.clue) })
 	followed := map[uint64][]string{}
-	_, err := k.each(func(index *facts.Index, some []facts.Fact) {
+	return k.each(func(_ factLog, index *facts.Index, some []facts.Fact) {
 		was := some[0].File
 		namesake, stays := names.Find(was.Name)
 		// Under the direct rule no index finds the pieces of a file that has taken another's name.
@@ -247,7 +293,6 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 			return
 		}
 	})
-	return err
 }
 
 // survey reads what a place's record says lies there.

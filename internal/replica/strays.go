@@ -58,8 +58,8 @@ func salvageEarlier(out string, p store.Policy) error {
 // ReclaimUnrecorded is Reclaim for a copy whose record is lost. Each file of it that may have been written to counts as edited.
 func ReclaimUnrecorded(out string) error { return store.Reclaim(nil, out, matchesNothing) }
 
-// ReclaimAbandoned comes before an output whose record is lost is discarded with its state.
-func ReclaimAbandoned(out string, p store.Policy) error {
+// reclaimAbandoned comes before an output whose record is lost is discarded with its state.
+func reclaimAbandoned(out string, p store.Policy) error {
 	out, err := state.Locate(out)
 	if err == nil {
 		err = salvageEarlier(out, p)

@@ -76,9 +76,10 @@ func (t *taking) takeUnread() error {
 	c := t.candidates[0]
 	if t.begun[t.file] || !t.isListed(c) || c.wary || c.spoilt || c.failed != nil {
 		return nil
-	} else if _, untouched := t.untouched(c); !untouched && t.job.Layout.Packed(t.file) && len(t.candidates) > 1 {
+	} else if t.job.Layout.Packed(t.file) && len(t.candidates) > 1 && t.seemsTouched(c) {
 		return nil // it is read now, while another copy can still make up for any damage
 	}
+	proven := 0
 	for piece := t.first; piece < t.end; piece++ {
 		roots := t.rootFacts(t.job.Layout.Extent(t.file, piece))
 		if t.has(t.file, piece) || len(roots) == 0 || slices.ContainsFunc(roots, func(f facts.Fact) bool { return f.Hash != roots[0].Hash }) {
@@ -90,9 +91,36 @@ func (t *taking) takeUnread() error {
 		} else if err := t.adopt(c); err != nil {
 			return err
 		}
-		t.arrive(piece, roots[0].Hash, v)
+		if t.arrive(piece, roots[0].Hash, v); t.proves(roots, v) {
+			proven++
+		}
+	}
+	if proven == t.end-t.first {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.proven.Add(t.file)
 	}
 	return nil
+}
+
+// proves reports whether some facts about an extent are as strong as any that the job could add. One seal's word is as good as another's.
+func (t *taking) proves(roots []facts.Fact, v facts.Verdict) bool {
+	return !v.Guess && slices.ContainsFunc(roots, func(f facts.Fact) bool {
+		if !f.Why.Final || f.Why.Forgeable && !facts.Credulous(t.job) || *f.File != *facts.Key(*t.is) || !t.known.judge.Unchallenged(f) {
+			return false
+		} else if t.job.Rule == job.Seal {
+			return f.Why.Kind == facts.Sealed
+		}
+		return facts.Credulous(t.job) && f.Why.Kind == facts.Told && !f.Why.Guessed && f.Why.Host == t.policy.Host && !t.is.Checksum.Known()
+	})
+}
+
+func (t *taking) seemsTouched(c *candidate) bool {
+	if intact.Needs(t.job, t.file) {
+		_, untouched := t.untouched(c)
+		return !untouched
+	}
+	return t.is.ModTime != 0 && c.info.Modified/1e9 != t.is.ModTime/1e9
 }
 
 // adopt makes a candidate the job's file, by a clone, a link or a copy, unless the job has one.
@@ -118,7 +146,7 @@ func (t *taking) untouched(c *candidate) (intact.File, bool) {
 // keepIntact hands on the digest of a file that has come over whole, and untouched since it was hashed.
 func (t *taking) keepIntact() {
 	c := t.adopted
-	if c == nil || t.staged.ID == 0 || t.patched || t.lacksFile(t.file) {
+	if c == nil || t.staged.ID == 0 || t.patched || t.lacksFile(t.file) || !intact.Needs(t.job, t.file) {
 		return
 	}
 	checked, untouched := t.untouched(c)

@@ -122,8 +122,10 @@ func (h *importer) auditFile(ctx context.Context, fsys disk.FS, file int, copy *
 		return err
 	}
 	defer b.close()
+	sameSeal := h.job.Rule == job.Seal && copy.Job.Rule == job.Seal && slices.Equal(h.job.SealPages, copy.Job.SealPages)
 	upholds := func(v facts.Verdict) bool {
-		return v.Standing == facts.Settled && (v.Confirmed || !facts.Signs(h.job)) && !b.needsSum(v)
+		return v.Standing == facts.Settled && (v.Confirmed || !facts.Signs(h.job)) && !b.needsSum(v) ||
+			v.Standing == facts.Provisional && !v.Guess && sameSeal // which has judged the journal's roots, and left older seals' facts as they were
 	}
 	for piece := b.first; piece < b.end; piece++ {
 		root, e := copy.rootOf(file, piece), h.job.Layout.Extent(file, piece)

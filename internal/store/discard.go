@@ -55,7 +55,26 @@ func Discard(fsys disk.FS, out string, p Policy) error {
 	return h.discard()
 }
 
-func (h home) discard() (err error) {
+func (h home) discard() error {
+	if err := h.leave(); err != nil {
+		return err
+	} else if err := h.sweep(h.path(state.Replaced)); err != nil {
+		return err
+	}
+	return h.folder().Destroy()
+}
+
+// TakeDown is the quick half of Discard: the output vanishes. ReclaimReplaced and then Discard must follow.
+func TakeDown(out string, p Policy) error {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return err
+	}
+	h.policy, h.reserved = p, true
+	return h.leave()
+}
+
+func (h home) leave() (err error) {
 	if err := h.folder().Create(); err != nil {
 		return err
 	}
@@ -71,13 +90,7 @@ func (h home) discard() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := h.folder().SyncNames(); err != nil {
-		return err
-	}
-	if err := h.sweep(h.path(state.Replaced)); err != nil {
-		return err
-	}
-	return h.folder().Destroy()
+	return h.folder().SyncNames()
 }
 
 // takeDown moves the output, if there is one, among the replaced.

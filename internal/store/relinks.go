@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"mete/internal/background"
@@ -15,26 +16,31 @@ import (
 
 // This file keeps a receipt's change times true while mete itself links, renames and unlinks the files. See edits.go for why.
 
-// An inodeChange says that one of mete's own operations has changed a file's change time, or the fingerprint of its access.
+// An inodeChange says that one of mete's own operations has moved a file's change time.
 type inodeChange struct{ id, from, to uint64 }
 
-// A changeLog keeps inodeChanges in few bytes, each as its difference from the one before.
+// A changeLog keeps Relinks in few bytes, each as its difference from the one before.
 type changeLog struct {
 	encoded []byte
 	count   int
 	last    inodeChange
 }
 
-func (l *changeLog) add(c inodeChange) {
+// add takes how a file stood before and after mete gave it another name, or took one away.
+func (l *changeLog) add(before, after disk.Info) {
+	if before.ID != after.ID || before.Links == after.Links || before.Changed == after.Changed {
+		return
+	}
+	c := inodeChange{before.ID, uint64(before.Changed), uint64(after.Changed)}
 	for _, difference := range [...]uint64{c.id - l.last.id, c.from - l.last.from, c.to - l.last.to} {
 		l.encoded = binary.AppendVarint(l.encoded, int64(difference))
 	}
 	l.count, l.last = l.count+1, c
 }
 
-func (l changeLog) sorted() inodeChanges {
+func (l changeLog) sorted() Relinks {
 	background.MakeRoom(l.count * 3 * 8)
-	changes, c, rest := make(inodeChanges, l.count), inodeChange{}, l.encoded
+	changes, c, rest := make(Relinks, l.count), inodeChange{}, l.encoded
 	for i := range changes {
 		for _, field := range [...]*uint64{&c.id, &c.from, &c.to} {
 			difference, size := binary.Varint(rest)
@@ -51,14 +57,14 @@ func (l changeLog) sorted() inodeChanges {
 	return changes
 }
 
-// inodeChanges are in order of file, and then of the value before.
-type inodeChanges []inodeChange
+// Relinks say how mete's own links have moved the change times of some files. They are in order of file, and then of the time before.
+type Relinks []inodeChange
 
-// after returns what the sorted changes have made of a file's value. A change by anybody else breaks the chain.
-func (c inodeChanges) after(id, value uint64) uint64 {
+// After returns what they have made of a file's change time. A change by anybody else breaks the chain.
+func (c Relinks) After(id uint64, value int64) int64 {
 	for at := sort.Search(len(c), func(i int) bool { return c[i].id >= id }); at < len(c) && c[at].id == id; at++ {
-		if c[at].from == value {
-			value = c[at].to
+		if c[at].from == uint64(value) {
+			value = int64(c[at].to)
 		}
 	}
 	return value
@@ -100,11 +106,9 @@ func (t *files) relinking(path string, op func() error) error {
 
 // noteRelinked takes how a file stood before and after such an operation. The next sync follows it in the receipt.
 func (t *files) noteRelinked(before, after disk.Info) {
-	if before.ID == after.ID && before.Links != after.Links && before.Changed != after.Changed {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.relinked.add(inodeChange{before.ID, uint64(before.Changed), uint64(after.Changed)})
-	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.relinked.add(before, after)
 }
 
 func (t *files) followRelinked() {
@@ -112,60 +116,34 @@ func (t *files) followRelinked() {
 	log := t.relinked
 	t.relinked = changeLog{}
 	t.mu.Unlock()
-	if changes := log.sorted(); len(changes) > 0 {
-		homeIn(state.At(t.fs, t.lastCopy())).amend(func(_ disk.FS, _ string, e entry) entry {
-			e.Changed = int64(changes.after(e.ID, uint64(e.Changed)))
+	if log.count > 0 {
+		homeIn(state.At(t.fs, t.lastCopy())).follow(log)
+	}
+}
+
+// follow puts the new change times in the output's receipt.
+func (h home) follow(log changeLog) Relinks {
+	changes := log.sorted()
+	if len(changes) > 0 {
+		h.amend(func(_ disk.FS, _ string, e entry) entry {
+			e.Changed = changes.After(e.ID, e.Changed)
 			return e
 		})
 	}
+	return changes
 }
 
 // lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
 func (h home) lastCopy() string { return cmp.Or(h.policy.Like, h.out) }
 
-// An inodeState is how a file stood before mete removed another name of it.
-type inodeState struct {
-	id      uint64
-	changed int64
-	links   int
-}
-
-func newInodeStates() *sorted.Map[inodeState] {
-	return sorted.NewMap(func(c *sorted.Coder, s, before *inodeState) {
-		sorted.Number(c, &s.id, before.id)
-		sorted.Number(c, &s.changed, before.changed)
-		sorted.Number(c, &s.links, 0)
-	})
-}
-
-// sharedFiles returns the output's files that have other names too.
-func (h home) sharedFiles(r *receipt) *sorted.Map[inodeState] {
-	files := newInodeStates()
-	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, _ entry) error {
-		if info, exists, _ := disk.StatIn(fsys, h.out, name); exists && info.Type == 0 && info.Links > 1 {
-			files.Set(name, inodeState{info.ID, info.Changed, info.Links})
-		}
-		return nil
-	})
-	return files
-}
-
-// followSince takes how some files stood before mete removed other names of theirs.
-func (h home) followSince(before *sorted.Map[inodeState]) {
-	if before.Empty() {
+// followMove takes what stampStage returned.
+func (s *Store) followMove(moving []bool) {
+	if !slices.Contains(moving, true) {
 		return
 	}
-	h.follow(func(name string, e entry) (links int, moved bool) {
-		was, ok := before.Get(name)
-		return was.links, ok && was.id == e.ID && was.changed == e.Changed
-	})
-}
-
-// follow notes the new change time of each file that mete has moved, unless it still has so many links.
-func (h home) follow(moved func(name string, e entry) (links int, moved bool)) {
-	h.amend(func(fsys disk.FS, name string, e entry) entry {
-		if links, moved := moved(name, e); moved {
-			if now, _, _ := disk.StatIn(fsys, h.out, name); now.ID == e.ID && now.Links != links {
+	s.amend(func(fsys disk.FS, name string, e entry) entry {
+		if file, listed := s.files.index.Find(name); listed && moving[file] {
+			if now, _, _ := disk.StatIn(fsys, s.out, name); now.ID == e.ID {
 				e.Changed = now.Changed
 			}
 		}
@@ -173,26 +151,40 @@ func (h home) follow(moved func(name string, e entry) (links int, moved bool)) {
 	})
 }
 
-// followMove takes what stampStage returned.
-func (s *Store) followMove(moving []bool) {
-	if slices.Contains(moving, true) {
-		s.follow(func(name string, _ entry) (int, bool) {
-			file, listed := s.files.index.Find(name)
-			return 0, listed && moving[file]
-		})
-	}
-}
-
 // Unlinking runs remove, which may take away other names of an output's files, and keeps the
 // receipt true. The caller keeps other processes away. A nil fsys means OS.
-func Unlinking(fsys disk.FS, out string, remove func()) {
-	shared := newInodeStates()
+func Unlinking(fsys disk.FS, out string, remove func()) Relinks {
 	h, err := newHome(fsys, out)
-	if err == nil {
-		if r, _ := h.readReceipt(state.Published); r != nil {
-			shared = h.sharedFiles(r)
-		}
+	if err != nil {
+		remove()
+		return nil
+	}
+	return h.unlinking(remove)
+}
+
+func (h home) unlinking(remove func()) Relinks {
+	shared := sorted.NewMap(func(c *sorted.Coder, info, before *disk.Info) {
+		sorted.Number(c, &info.ID, before.ID)
+		sorted.Number(c, &info.Changed, before.Changed)
+		sorted.Number(c, &info.Links, 0)
+	})
+	if r, _ := h.readReceipt(state.Published); r != nil {
+		_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, _ entry) error {
+			if info, exists, _ := disk.StatIn(fsys, h.out, name); exists && info.Type == 0 && info.Links > 1 {
+				shared.Set(name, disk.Info{ID: info.ID, Changed: info.Changed, Links: info.Links})
+			}
+			return nil
+		})
 	}
 	remove()
-	h.followSince(shared)
+	var mu sync.Mutex
+	var log changeLog
+	_ = eachEntry(h.fs, shared, func(fsys disk.FS, name string, before disk.Info) error {
+		now, _, _ := disk.StatIn(fsys, h.out, name)
+		mu.Lock()
+		defer mu.Unlock()
+		log.add(before, now)
+		return nil
+	})
+	return h.follow(log)
 }

@@ -211,10 +211,12 @@ func (c *standing) sharesBeyond(fsys disk.FS, name string, info disk.Info, bySou
 	} else if bySource {
 		return true
 	}
-	names := 1
-	for _, other := range c.others() {
-		if twin, _, _ := disk.StatIn(fsys, other, name); twin.ID == info.ID {
-			names++
+	names := 0
+	for _, copy := range append(slices.Clip(c.others()), c.out) {
+		for _, top := range []string{copy, state.Twin.In(state.Dir(copy)), state.PartialTwin.In(state.Dir(copy))} {
+			if other, _, _ := disk.StatIn(fsys, top, name); other.ID == info.ID {
+				names++
+			}
 		}
 	}
 	return names < info.Links

@@ -38,18 +38,17 @@ func (s *Store) takeOver() error {
 		return err
 	}
 	r.job = s.job
-	shared := s.sharedFiles(r)
 	err = s.files.move(func() error {
 		if err := s.writeReceipt(state.Published, r); err != nil {
 			return err
 		}
-		return s.folder().Remove(state.Stage)
+		s.unlinking(func() { err = s.folder().Remove(state.Stage) })
+		return err
 	})
 	if err != nil {
 		s.broken = err // only Open can tell whose the output is
 		return err
 	}
-	s.followSince(shared)
 	s.files.misfitting.Store(true) // the source may have new times
 	return nil
 }

@@ -1,7 +1,8 @@
 package store
 
 // A twin is a private copy of a published output, which lies in that output's state folder. The next job takes it as its
-// stage, by one rename, and then writes only what differs. No reader has ever been able to reach it.
+// stage, by one rename, and then writes only what differs. No reader has ever been able to reach it. In a large tree
+// whose versions may share files, it has hard links to the small ones. A job writes through those no more than through any other link.
 //
 // Nothing rests on a twin. It holds only bytes that its output has too, it may be removed at any time, and
 // a job reads back whatever it keeps of it. It appears under its name only when the bytes of its files are durable.
@@ -22,42 +23,66 @@ import (
 // A twin is synced after about so many bytes or files, and its builder may rest after a sixteenth of those files.
 const twinSyncBytes, twinSyncFiles = 8 << 20, 512
 
+// leastLinked is the size of the smallest tree whose links are worth making ahead.
+const leastLinked = 1000
+
 // A TwinPlan says how to build a twin.
 type TwinPlan struct {
 	// Copy reports whether a file that cannot be cloned is to be copied. The twin lacks any other.
 	Copy func(name string, size int64) bool
+	// Link lets the twin have hard links to the small files that it neither clones nor copies.
+	Link bool
+	// Overrides, if not nil, are those that the output follows.
+	Overrides *Overrides
 	// Step is called before the first write, and after each small amount of work. An error ends the building.
 	Step func() error
 }
 
 // DropTwin removes an output's twin, or what a kill has left of one, and reports whether there was any. None may be being built.
-func DropTwin(out string) (dropped bool) {
+func DropTwin(out string) (_ Relinks, dropped bool) {
 	h, err := newHome(disk.OS, out)
 	if err != nil {
-		return false
+		return nil, false
 	}
-	_, dropped, _ = disk.Stat(h.fs, h.path(state.PartialTwin))
+	return h.dropTwin()
+}
+
+func (h home) dropTwin() (relinks Relinks, dropped bool) {
+	partial := h.path(state.PartialTwin)
+	_, dropped, _ = disk.Stat(h.fs, partial)
 	// A job may be taking the twin, so that first loses its name. What cannot be removed is left to the next call.
-	if disk.RemoveAll(h.fs, h.path(state.PartialTwin)) != nil {
-		return false
-	} else if h.fs.Move(h.path(state.Twin), h.path(state.PartialTwin)) != nil {
-		return dropped
+	if disk.RemoveAll(h.fs, partial) != nil {
+		return nil, false
+	} else if h.fs.Move(h.path(state.Twin), partial) == nil {
+		relinks = h.unlinking(func() { dropped = disk.RemoveAll(h.fs, partial) == nil })
 	}
-	return disk.RemoveAll(h.fs, h.path(state.PartialTwin)) == nil
+	return relinks, dropped
 }
 
 // BuildTwin gives a published output a twin of the files that are as mete left them, or completes the one that it has. It builds none
 // on a disk that several machines share. If Step ends the work, the twin has the files that were finished. A nil fsys means OS.
-func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (err error) {
+func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (Relinks, error) {
 	h, err := newHome(fsys, out)
 	if err != nil || h.claimed {
-		return err
+		return nil, err
 	}
 	r, err := h.readReceipt(state.Published)
 	if r == nil {
-		return err
+		return nil, err
 	}
+	entries := 0
+	for range r.entries.All() {
+		entries++
+	}
+	plan.Link = plan.Link && entries >= leastLinked && !h.fs.HidesWrites(h.dir) // which may hide links too
 	b := &twinBuilder{home: h, plan: plan, top: h.path(state.PartialTwin), buf: disk.StoredBuffer(copyBytes)}
+	err = b.build(r)
+	defer plan.Overrides.lock()() // which a repair holds while it writes the receipt
+	return h.follow(b.relinked), err
+}
+
+func (b *twinBuilder) build(r *receipt) (err error) {
+	h, plan := b.home, b.plan
 	defer disk.RemoveAll(h.fs, b.top)
 	if err := cmp.Or(disk.RemoveAll(h.fs, b.top), plan.Step()); err != nil {
 		return err
@@ -94,13 +119,15 @@ type twinBuilder struct {
 	entries   int      // so far
 	unsynced  []string // files. A name that a power cut takes is only a file that the twin lacks
 	bytes     int64    // copied since the last sync
+	relinked  changeLog
 }
 
 func (b *twinBuilder) add(name string, e entry) error {
 	from, to := disk.Join(b.out, name), disk.Join(b.top, name)
+	linkable := b.plan.Link && e.Size <= copyBytes
 	if e.Type.IsDir() {
 		return disk.MakeFolders(b.fs, b.dir, to)
-	} else if e.Type != 0 || e.Size <= 0 || b.cloneless && !b.plan.Copy(name, e.Size) {
+	} else if e.Type != 0 || e.Size <= 0 || b.cloneless && !b.plan.Copy(name, e.Size) && !linkable {
 		return nil
 	}
 	info, _, _ := disk.Stat(b.fs, from)
@@ -109,7 +136,16 @@ func (b *twinBuilder) add(name string, e entry) error {
 	} else if b.resumed {
 		if have, _, _ := disk.Stat(b.fs, to); mirrors(have, info) {
 			return nil
+		} else if err := disk.RemoveAll(b.fs, to); err != nil {
+			return err
 		}
+	}
+	if b.cloneless && !b.plan.Copy(name, e.Size) {
+		if b.fs.Link(from, to) == nil { // or else the next job sees to that file
+			now, _ := b.fs.Stat(to)
+			b.relinked.add(info, now)
+		}
+		return nil
 	}
 	made, err := b.duplicate(name, from, to, info)
 	if now, _, _ := disk.Stat(b.fs, from); err == nil && made && e.describes(now) {
@@ -227,13 +263,13 @@ func (s *Store) TakeTwin() error {
 	return disk.Explain(err)
 }
 
-// mirrors reports whether a twin's file is a copy of one that stands so now. A repair makes a new inode, and the twin may have copied the damage.
+// mirrors reports whether a twin's file is one that stands so now, or a copy of that. A repair makes a new inode, and the twin may have copied the damage.
 func mirrors(twin, original disk.Info) bool {
-	return twin.Type == 0 && original.Type == 0 && twin.Links == 1 && twin.Size == original.Size && twin.Modified == original.Modified &&
-		cmp.Or(original.Born, original.Changed) <= twin.Changed
+	return twin.Type == 0 && original.Type == 0 && twin.Size == original.Size && twin.Modified == original.Modified &&
+		(twin.ID == original.ID || twin.Links == 1 && cmp.Or(original.Born, original.Changed) <= twin.Changed)
 }
 
-// twinOf returns how a staged file stands, if it is the twin's copy of another. The caller holds opening and moving.
+// twinOf returns how a staged file stands, if it is the twin's copy of another, or its link to that. The caller holds opening and moving.
 func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
 	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), t.layout.Files[file].Name) {
 		return staged, false
@@ -252,7 +288,8 @@ func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err
 		return false, nil
 	}
 	err = t.using(file, func(name string) error {
-		if _, begun = t.twinOf(fsys, file, from, original); !begun && !t.each[file].staged && !t.published {
+		staged, mirrored := t.twinOf(fsys, file, from, original)
+		if begun = mirrored && staged.Links == 1; !begun && !t.each[file].staged && !t.published {
 			begun = t.makeRoom(file) == nil && t.clone(from, name)
 		}
 		if begun {
@@ -279,7 +316,9 @@ func (s *Store) ReleaseTwin() error {
 	return disk.Each(s.fs, len(t.each), func(fsys disk.FS, file int) error {
 		if t.each[file].origin != fromTwin {
 			return nil
-		} else if t.each[file].origin = otherOrigin; s.layout.Files[file].Size > int64(s.layout.PieceSize()) {
+		}
+		t.each[file].origin = otherOrigin
+		if info, _ := fsys.Stat(t.stagedName(file)); info.Links == 1 && s.layout.Files[file].Size > int64(s.layout.PieceSize()) {
 			t.each[file].cloned.Store(true)
 			return nil
 		}

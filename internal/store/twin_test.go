@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
@@ -61,7 +62,7 @@ func TestATwinBecomesTheNextCopy(t *testing.T) {
 	onBothDisks(t, func(t *testing.T, at site) {
 		older, newer := patchedTrees()
 		at.finish(older)
-		must(t, store.BuildTwin(at.fs, at.out, copyAll))
+		must(t, buildTwin(at.fs, at.out, copyAll))
 		twin, err := at.fs.Stat(filepath.Join(at.state("twin"), "big"))
 		must(t, err)
 		must(t, at.patchTwin(newer))
@@ -79,7 +80,7 @@ func TestAPowerCutAtEveryStepOfATwinLosesNothing(t *testing.T) {
 			at, mem := inMemory(trial{t, ops, int(seed)})
 			at.finish(older)
 			mem.CrashAfter(ops)
-			if err := errors.Join(store.BuildTwin(mem, at.out, copyAll), at.patchTwin(newer)); !mem.Stopped() {
+			if err := errors.Join(buildTwin(mem, at.out, copyAll), at.patchTwin(newer)); !mem.Stopped() {
 				must(at.t, err)
 			}
 			stopped = mem.Stopped()
@@ -97,4 +98,9 @@ func TestAPowerCutAtEveryStepOfATwinLosesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func buildTwin(fsys disk.FS, out string, plan store.TwinPlan) error {
+	_, err := store.BuildTwin(fsys, out, plan)
+	return err
 }
