@@ -110,9 +110,9 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 		return err
 	}
 	folder, worth := state.Twin.In(state.Dir(root)), a.worthCopying(v, root)
-	watch, cloned := a.Checks.WatchTwin(), gone(folder) // nothing says whether an older twin is made of clones
-	if err = a.fillTwin(ctx, root, func(name string, size int64) bool { cloned = false; return worth(name, size) }); err == nil {
-		watch(ctx, root, folder, cloned)
+	watch := a.Checks.WatchTwin()
+	if err = a.fillTwin(ctx, root, worth); err == nil {
+		watch(ctx, root, folder)
 	}
 	return err
 }

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"mete/internal/digest"
-	"mete/internal/intact"
 	"mete/internal/protocol/step"
-	"mete/internal/tripwire"
 )
 
 // Nothing is published, called done or announced to the fleet until each of its bytes has been read from the disk
@@ -99,19 +97,6 @@ func (d *Disk) digests() ([]digest.Sum, bool) {
 	}
 	d.host.Stop(fmt.Errorf("a temporary file beside %s keeps losing what was written to it: %w", d.cfg.Out, step.ErrBadDisk))
 	return nil, false
-}
-
-// untouchedBy returns a function that reports whether a file with some stamp is as a record has it.
-func (d *Disk) untouchedBy(record intact.Record) func(file int, now tripwire.Stamp) bool {
-	return func(file int, now tripwire.Stamp) bool {
-		was, ok := record.Get(d.job.Files[file].Name)
-		return ok && was.Stamp == now
-	}
-}
-
-// notePublished tells the checker that the copy is in place, with these stamps on record.
-func (d *Disk) notePublished(stamps []tripwire.Stamp) {
-	d.checker.Published(stamps, func() func(int, tripwire.Stamp) bool { return d.untouchedBy(intact.Load(d.cfg.Out)) })
 }
 
 // found takes the pieces that a pass has found wrong.

@@ -8,21 +8,22 @@ import (
 	"time"
 )
 
-// Rot that comes after a piece has been read goes unseen, so a check lapses with age. This file says when.
+// Rot that comes after a piece has been read goes unseen, so a check lapses. This file says when.
+//
+// A pass is an unbroken stretch of reading, in which any piece that is read again is the one with the oldest check. The checks of the pass
+// under way never lapse, so none of them is older than one reading of each piece. Any other check lapses at the age of History.Fresh, which is zero by default.
 
-const (
-	// A check lasts for agePasses times as long as the checker takes to read the whole copy. With no slack at all, a short
-	// rest would cost a whole pass: in the time that it takes to repeat the checks that have lapsed, as many more would lapse.
-	agePasses = 2
-	// leastAge is the shortest life of a check, however small the copy is.
-	leastAge = time.Second
-)
+// longestRest is how long a pass may rest between the check of a whole copy at the start of a run, and that run's next step.
+const longestRest = time.Second
 
 // A moment is a reading of a clock.
 type moment = time.Duration
 
 // never is the moment of a check that has not been made.
 const never = moment(math.MinInt64 / 2)
+
+// forever is later than any other moment.
+const forever = -never
 
 // A clock goes by the larger of the monotonic and the wall clock's steps. So neither a suspended
 // machine nor a date that is set back makes a check seem younger than it is.
@@ -76,41 +77,42 @@ func (s *speed) timeFor(bytes int64) time.Duration {
 	return time.Duration(min(float64(s.busy)*float64(bytes)/float64(s.bytes), float64(-never/8)))
 }
 
-// life returns how long a check lasts. The caller holds mu.
-func (c *Checker) life() time.Duration {
-	return max(agePasses*c.speed.timeFor(c.total), leastAge, c.History.Fresh)
-}
-
-// expire takes back the checks that were made before a moment. The caller holds mu.
-func (c *Checker) expire(before moment) {
-	for index := range c.pieces {
-		if p := &c.pieces[index]; p.state == checked && p.at < before {
-			c.set(index, unchecked)
-		}
+// resume begins a pass, unless the last one may still go on.
+func (c *Checker) resume() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.History.clock.now() >= c.passEnds {
+		c.passes++
 	}
+	c.passEnds = forever
 }
 
-// lapse takes back the checks that would be too old by the time that all else has been read, and reports whether there were any.
-// Those that were made since Finish was first called stay, since another pass could do no better. After done, all stay.
+// rest ends the pass, unless resume is called within so long.
+func (c *Checker) rest(within time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.passEnds = min(c.passEnds, c.History.clock.now()+within)
+}
+
+// lapse takes back the checks of earlier passes and jobs that would be too old by the time that all else
+// has been read, and reports whether there were any. After done, all stay.
 func (c *Checker) lapse() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.served {
 		return false
 	}
-	now, life := c.History.clock.now(), c.life()
-	if c.finishing == never {
-		c.finishing = now
-	}
+	oldest := c.History.clock.now() - c.History.Fresh
+	lapses := func(p piece, toRead int64) bool { return p.at <= oldest+c.speed.timeFor(toRead) }
 	var old []int32
 	for index, p := range c.pieces {
-		if p.state == checked && p.at < min(c.finishing, now+c.speed.timeFor(c.total)-life) {
+		if p.state == checked && p.pass != c.passes && lapses(p, c.total) {
 			old = append(old, int32(index))
 		}
 	}
 	c.sortByAge(old)
 	for n, index := range old {
-		if c.pieces[index].at >= now+c.speed.timeFor(c.unchecked)-life {
+		if !lapses(c.pieces[index], c.unchecked) {
 			return n > 0
 		}
 		c.set(int(index), unchecked)

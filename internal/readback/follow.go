@@ -7,16 +7,18 @@ import (
 	"mete/internal/bitset"
 )
 
-// While a download goes on, the checker reads a piece only if that check should still be good when the download ends.
-// So it begins late on a slow link, rests in a stall, and reads nothing twice unless the end comes later than it seemed.
+// A pass may overlap the download. It must then never rest (see age.go), so when it has read all that is synced, it reads the oldest checks again.
+// That is waste, so the pass is timed to end with the download. That goes by the ratio of the bytes read to the bytes that come meanwhile.
 
 const (
 	// followReaders keep a disk busy. More would only make each write of the download queue for longer.
 	followReaders = 6
-	// mostProbed bounds what is read only to learn the disk's speed.
-	mostProbed = 64 << 20
-	// leastPause is the shortest rest of a checker that has nothing to read, and longestPause the longest.
-	leastPause, longestPause = 10 * time.Millisecond, 250 * time.Millisecond
+	// A pass that has read all that is synced repeats this part of the copy, before it looks for more.
+	renewedParts = 256
+	// mostRenewals is how many copies' worth a pass reads again, while the download still gains, before it gives up.
+	mostRenewals = 3
+	// shortPause is the rest of a checker that may soon have to read, and longPause that of any other.
+	shortPause, longPause = 20 * time.Millisecond, 250 * time.Millisecond
 	// longStall is how long a download may stand still before the pieces that are held unread are checked, so that they can be called saved.
 	longStall = 5 * time.Second
 )
@@ -33,47 +35,174 @@ type Download interface {
 	Seen(piece int)
 }
 
-// Follow checks pieces as they are synced, until the download or ctx ends. Without overlap it reads only in a long stall.
+// A follower is the state of Follow.
+type follower struct {
+	*pass
+	download Download
+	startAt  int64 // the most that may remain when a pass begins
+
+	// These are three states of the download: the last that differed from the one before, and two earlier ones that give its speed.
+	latest, newer, older progress
+}
+
+type progress struct {
+	at        moment
+	remaining int64
+}
+
+// Follow checks pieces as they are synced, until the download or ctx ends. Without overlap it reads only in a long stall. Finish must follow at once.
 func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
-	p := c.newPass(ctx)
-	p.width = followReaders
+	f := &follower{pass: c.newPass(ctx), download: d, latest: progress{c.History.clock.now(), d.Remaining()}}
+	f.width, f.newer, f.older = followReaders, f.latest, f.latest
 	defer func() {
-		wrong, _ := p.end() // Finish will meet the same error
+		wrong, _ := f.end() // Finish will meet the same error
 		c.report(wrong)
 	}()
-	f := forecast{Checker: c, download: d}
-	for pause := time.Duration(0); d.Pause(pause) && p.ctx.Err() == nil; {
-		c.report(p.takeWrong())
-		pause = longestPause
-		var wanted bitset.Set
-		switch left, life, due := f.due(); {
-		case due && overlap:
-			if left < time.Second { // further from the end, the usual syncs keep up
-				d.Hurry()
-			}
-			c.mu.Lock()
-			c.expire(c.History.clock.now() - life/8*7) // a little early, which leaves some time for Finish
-			pause = min(max(c.speed.timeFor(c.total)/64, leastPause), longestPause)
-			c.mu.Unlock()
-			wanted = c.Disk.Synced()
-		case f.stalled():
-			if wanted = c.unseen(d); wanted == nil {
-				continue
-			}
-		default:
-			if overlap {
-				pause /= 4
-			}
-			continue
+	pause := longPause
+	if overlap { // The first guess is that the disk reads half as fast again as the data comes.
+		f.startAt, pause = c.total*2/3, shortPause
+	}
+	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
+		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && !f.overlap() {
+			return
+		} else if f.stalled() {
+			f.readUnseen()
 		}
-		for s := range p.claimUnchecked(wanted, false) {
-			p.send(s)
-			c.report(p.takeWrong())
-			if _, _, due := f.due(); !(due && overlap || f.stalled()) || !d.Pause(0) {
-				break
+	}
+}
+
+// goesOn waits for so long, and reports whether the download is still under way.
+func (f *follower) goesOn(wait time.Duration) bool {
+	f.report(f.takeWrong())
+	return f.download.Pause(wait) && f.ctx.Err() == nil
+}
+
+// ask returns the bytes that have yet to come.
+func (f *follower) ask() int64 {
+	if remaining := f.download.Remaining(); remaining != f.latest.remaining {
+		if f.latest = (progress{f.History.clock.now(), remaining}); f.newer.remaining-remaining > f.total/16 {
+			f.older, f.newer = f.newer, f.latest
+		}
+	}
+	return f.latest.remaining
+}
+
+func (f *follower) stalled() bool {
+	f.ask()
+	return f.History.clock.now()-f.latest.at >= longStall
+}
+
+// readUnseen checks the pieces that are held unread, for as long as a stall lasts. It is no part of the last pass.
+func (f *follower) readUnseen() {
+	if wanted := f.unseen(f.download); wanted != nil {
+		f.rest(0)
+		for s := range f.claimUnchecked(wanted, false) {
+			if f.send(s); !f.stalled() || !f.goesOn(0) {
+				return
 			}
 		}
 	}
+}
+
+// An attempt is one pass that overlaps the download. Its fields count bytes.
+type attempt struct {
+	begun              int64 // that remained at its start
+	readBefore         int64 // by the checker, at its start
+	renewed            int64
+	least, renewedThen int64 // the least that has remained, and renewed when that was first so
+}
+
+// overlap makes a pass. It reports false if the download has ended, and true if the pass has been given up.
+func (f *follower) overlap() (givenUp bool) {
+	read, _ := f.counts()
+	a := attempt{begun: f.latest.remaining, least: f.latest.remaining, readBefore: read}
+	f.resume()
+	for f.lapse(); ; {
+		spans := 0
+		for s := range f.claimUnchecked(f.Disk.Synced(), false) {
+			if f.send(s); !f.goesOn(0) {
+				return false
+			} else if spans++; !f.pays(&a) {
+				f.rest(0)
+				return true
+			}
+		}
+		if spans > 0 {
+			continue
+		}
+		f.download.Hurry()
+		renewed, wait := f.renewOldest(), time.Duration(0)
+		if a.renewed += renewed; renewed == 0 { // no check that this pass has made would be the worse for a rest
+			f.rest(0)
+			f.unseen(f.download)
+			wait = shortPause
+		}
+		if !f.goesOn(wait) {
+			return false
+		}
+		f.resume()
+	}
+}
+
+// renewOldest takes back a few of the oldest checks, and returns their bytes. Under History.Fresh it takes none, since those outlast a rest.
+func (c *Checker) renewOldest() (bytes int64) {
+	if c.History.Fresh > 0 {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var order []int32
+	for index := range c.pieces {
+		if c.pieces[index].state == checked {
+			order = append(order, int32(index))
+		}
+	}
+	c.sortByAge(order)
+	for _, index := range order[:min(len(c.pieces)/renewedParts+1, len(order))] {
+		c.set(int(index), unchecked)
+		bytes += c.size(int(index))
+	}
+	return bytes
+}
+
+// counts returns the bytes that the checker has read, and those that have no check.
+func (c *Checker) counts() (read, unchecked int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.speed.bytes, c.unchecked
+}
+
+// pays reports whether going on is likely to cost fewer reads than starting again later. If not, it notes when to do that.
+func (f *follower) pays(a *attempt) bool {
+	read, unchecked := f.counts()
+	read, checked, remaining := read-a.readBefore, f.total-unchecked, f.ask()
+	if remaining < a.least {
+		a.least, a.renewedThen = remaining, a.renewed
+	}
+	if a.renewed-a.renewedThen > f.total || a.renewed > mostRenewals*f.total { // the download stalls or trickles near its end, and may again
+		f.startAt = 0
+		return false
+	} else if f.History.Fresh > 0 || read < max(f.total/32, checked/4) { // nothing is wasted, or too little is known beside what would be lost
+		return true
+	}
+	ratio := f.ratio(read, a.begun-remaining)
+	if waste := float64(remaining)*ratio - float64(unchecked); waste <= float64(checked+f.total/16) {
+		return true
+	}
+	f.startAt = min(int64(float64(f.total)/ratio), a.begun*7/8)
+	return false
+}
+
+// ratio returns how many bytes a pass reads for each that comes, given its own counts. Those show a disk that the two share.
+// On a slow link they are too coarse, as hardly a piece has come, and so the download's earlier speed counts too.
+func (f *follower) ratio(read, arrived int64) float64 {
+	ratio := float64(read) / float64(arrived+int64(f.Layout.PieceSize())) // the next piece may be about to come
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if reading := f.speed.timeFor(f.older.remaining - f.latest.remaining); reading > 0 && arrived < 8*int64(f.Layout.PieceSize()) {
+		ratio = max(ratio, float64(f.latest.at-f.older.at)/float64(reading))
+	}
+	return ratio
 }
 
 // unseen returns the synced pieces that are held unread, or nil. It first tells the download of those that have passed since.
@@ -81,7 +210,7 @@ func (c *Checker) unseen(d Download) (pieces bitset.Set) {
 	var seen, waiting []int
 	c.mu.Lock()
 	for index := 0; index < len(c.pieces) && c.anyUnseen; index++ {
-		if p := &c.pieces[index]; p.unseen && p.state == checked {
+		if p := &c.pieces[index]; p.unseen && p.passed {
 			p.unseen, seen = false, append(seen, index)
 		} else if p.unseen {
 			waiting = append(waiting, index)
@@ -106,47 +235,4 @@ func (c *Checker) report(wrong []int) {
 	if wrong != nil {
 		c.Found(wrong)
 	}
-}
-
-// A forecast tells when a download will end, by its progress in the last half of a check's life or more.
-type forecast struct {
-	*Checker
-	download     Download
-	older, newer mark
-	moved        mark // when the remainder last changed
-	reading      bool
-	begun        bool
-}
-
-type mark struct {
-	at        moment
-	remaining int64
-}
-
-// stalled follows a call of due.
-func (f *forecast) stalled() bool { return f.History.clock.now()-f.moved.at >= longStall }
-
-// due reports whether a check that is made now is likely to last until the download ends, and how far off that is.
-func (f *forecast) due() (left, life time.Duration, due bool) {
-	now := mark{f.History.clock.now(), f.download.Remaining()}
-	f.mu.Lock()
-	life, probing := f.life(), f.speed.bytes < min(f.total/32, mostProbed)
-	f.mu.Unlock()
-	if !f.begun {
-		f.older, f.newer, f.moved, f.begun = now, now, now, true
-	} else if now.at-f.newer.at > life/2 {
-		f.older, f.newer = f.newer, now
-	}
-	if now.remaining != f.moved.remaining {
-		f.moved = now
-	}
-	arrived := f.older.remaining - now.remaining
-	if arrived <= 0 || now.remaining > f.total/3*2 {
-		f.reading = false
-		return 0, life, false
-	}
-	// Where the disk is the limit, the download will end later by as long as the checks take. So they begin with half their life to spare.
-	left = time.Duration(min(float64(now.at-f.older.at)*float64(now.remaining)/float64(arrived), float64(life)))
-	f.reading = left <= life/2 || f.reading && left < life
-	return left, life, f.reading || probing
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/digest"
 	"mete/internal/disk"
 )
 
@@ -18,8 +19,9 @@ type download struct {
 	// arrival returns when the piece comes that has so many before it.
 	arrival func(before int) time.Duration
 	// writing is how long each piece then holds the disk.
-	writing time.Duration
-	paused  func() // if set, it is called while nothing is being read
+	writing  time.Duration
+	rested   func() // if set, it is called whenever the checker rests
+	caughtUp func() // if set, it is called whenever the checker has read all that is synced
 }
 
 func newDownload(t *testing.T) *download {
@@ -37,7 +39,12 @@ func newDownload(t *testing.T) *download {
 }
 
 func (d *download) Remaining() int64 { return d.Missing() }
-func (d *download) Hurry()           {}
+
+func (d *download) Hurry() {
+	if d.Pause(0); d.caughtUp != nil {
+		d.caughtUp()
+	}
+}
 
 func (d *download) Seen(int) {}
 
@@ -45,8 +52,8 @@ func (d *download) Pause(wait time.Duration) bool {
 	for d.inState(reading) != nil {
 		time.Sleep(100 * time.Microsecond)
 	}
-	if d.now.Add(int64(wait)); d.paused != nil {
-		d.paused()
+	if d.now.Add(int64(wait)); wait > 0 && d.rested != nil {
+		d.rested()
 	}
 	// Where the disk is the limit, the writes take turns with the reads.
 	for more := 3; more > 0 && len(d.left) > 0 && d.arrival(d.layout.Pieces()-len(d.left)) <= time.Duration(d.now.Load()); more-- {
@@ -88,8 +95,8 @@ func TestEachByteIsReadOnceWhateverTheLimit(t *testing.T) {
 			// A piece that is read by itself costs the rest of its first and last blocks too, which is a twelfth more here.
 			if wrong := d.repair(); wrong != nil || d.copies() > 1.15 || d.copies()-early > c.after {
 				t.Errorf("%.2f copies were read, %.2f of them during the download, and %v were found wrong", d.copies(), early, wrong)
-			} else if d.Oldest() > agePasses*wholePass*11/10 {
-				t.Errorf("the oldest check is %v old, and a pass takes %v", d.Oldest(), wholePass)
+			} else if pass := time.Duration((1.1 + c.disk) * float64(wholePass)); d.Oldest() > pass {
+				t.Errorf("the oldest check is %v old, and a pass that shares the disk takes %v", d.Oldest(), pass)
 			}
 		})
 	}
@@ -97,48 +104,70 @@ func TestEachByteIsReadOnceWhateverTheLimit(t *testing.T) {
 
 // A pass that followed the download would find this rot, so one that overlaps it must too.
 func TestRotWhileTheDownloadStallsIsFound(t *testing.T) {
-	for name, stall := range map[string]time.Duration{"briefly": (agePasses * wholePass * 11 / 10), "for long": 30 * wholePass} {
+	for name, rounds := range map[string]int{"briefly": 3, "for long": 1 << 30} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := newDownload(t)
-			even, last := d.evenly(2), d.layout.Pieces()-1
-			d.arrival = func(before int) time.Duration {
-				if before == last {
-					return even(before) + stall
+			last := len(d.left) - 1
+			d.fill(d.left[:last])
+			d.sync()
+			round, late := 0, []int{0}
+			d.left, d.arrival = d.left[last:], func(int) time.Duration {
+				if round > rounds {
+					return 0
 				}
-				return even(before)
+				return 30 * wholePass
 			}
-			d.paused = func() {
-				if len(d.left) == 1 && d.piece(last-2).state == checked {
-					d.rot(0, d.layout.Piece(last-2).Offset+10_000)
+			d.caughtUp = func() {
+				if round++; round == 1 {
+					d.rot(0, 1000)
 				}
 			}
-			d.Follow(t.Context(), d, true)
-			if d.below.Load() == nil || d.copies() > 2.2 {
-				t.Errorf("the stall cost %.2f copies of reads, and rot was planted: %t", d.copies(), d.below.Load() != nil)
+			if rounds > 3 { // the pass gives up, and more rot comes while nothing is read
+				d.rested, late = func() { d.rot(0, 70_000) }, []int{0, 1}
 			}
-			if wrong := d.repair(); !slices.Equal(wrong, []int{last - 2}) {
-				t.Errorf("the pieces %v were found wrong", wrong)
+			if d.Follow(t.Context(), d, true); d.copies() > 3 {
+				t.Errorf("the stall cost %.2f copies of reads", d.copies())
+			}
+			if wrong := slices.Sorted(slices.Values(d.repair())); !slices.Equal(wrong, late) {
+				t.Errorf("the pieces %v were found wrong, not %v", wrong, late)
 			}
 		})
 	}
 }
 
-func TestOnlyTheChecksThatHaveLapsedAreRepeated(t *testing.T) {
+func TestAPassThatWouldEndLongBeforeTheDownloadStopsSoon(t *testing.T) {
 	t.Parallel()
 	d := newDownload(t)
-	half := len(d.left) / 2
-	for _, some := range [][]int{d.left[:half], d.left[half:]} {
-		d.now.Add(int64(wholePass * 3 / 2))
-		d.fill(some)
-		d.sync()
-		d.checkEarly()
+	half := len(d.left)/2 + 1
+	d.fill(d.left[:half])
+	d.sync()
+	d.left, d.arrival = d.left[half:], func(int) time.Duration { return 30 * wholePass }
+	var early float64
+	d.rested = func() {
+		if early == 0 {
+			early = d.copies()
+			d.rot(0, 1000)
+		}
 	}
-	d.now.Add(int64(wholePass / 2))
-	d.rot(0, 0)
-	d.read.Store(0)
-	if wrong := d.finish(false); !slices.Equal(wrong, []int{0}) || d.copies() > 0.6 {
-		t.Errorf("%.2f copies were read again, and the pieces %v were found wrong", d.copies(), wrong)
+	if d.Follow(t.Context(), d, true); early == 0 || early > 0.75 {
+		t.Errorf("it read %.2f copies before it stopped", early)
+	} else if wrong := d.repair(); !slices.Equal(wrong, []int{0}) {
+		t.Errorf("it kept its checks, since the pieces %v were found wrong", wrong)
+	}
+}
+
+func TestTheCheckAtTheStartOfARunOutlastsOnlyAShortRest(t *testing.T) {
+	t.Parallel()
+	for rest, want := range map[time.Duration][]int{longestRest - 1: nil, longestRest: {0}} {
+		d := newDownload(t)
+		d.fill(d.left)
+		d.sync()
+		d.Recall(t.Context(), d.Synced(), Past{Digest: func(int) (digest.Sum, bool) { return digest.Sum{}, false }})
+		d.now.Add(int64(rest))
+		if d.rot(0, 0); !slices.Equal(d.finish(false), want) {
+			t.Errorf("after a rest of %v, the pass did not find just %v wrong", rest, want)
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"mete/internal/background"
 	"mete/internal/dataset"
-	"mete/internal/disk"
 	"mete/internal/tripwire"
 )
 
@@ -23,6 +22,7 @@ type History struct {
 	pacer background.Pacer
 
 	clock clock
+	marks tripwire.Marks
 
 	mu        sync.Mutex
 	published *record // of the last copy that was published
@@ -47,61 +47,69 @@ func (h *History) Period(scrub time.Duration) time.Duration {
 
 // A record is what a checker knew of some files. No job uses it before that checker has closed.
 type record struct {
-	files     []recordedFile // by inode
+	files     []recordedFile // in order of mark
 	pieceSize int64
 	roots     []dataset.Hash // by piece
 	pieces    []piece        // as they stood at the close; nil until then
 	parts     *spool
-
-	// These are set only while the checker is open.
-	config    Config
-	untouched func() func(file int, now tripwire.Stamp) bool
+	paths     map[dataset.Hash]recordedPath // of the files that are in no pack, by the root of their first piece
+	config    *Config                       // nil once the checker has closed
 
 	// These are set only for a twin.
-	folder string
-	names  []string // of files
-	at     []moment // by piece; nil if the files are clones, and so share the checks of the published ones
+	at      []moment // by piece, for the files that are copies
+	wires   *tripwire.Wires
+	watched map[string]watchedFile // its large files, by name
+	taken   bool                   // see HandOver
 }
 
 type recordedFile struct {
-	stamp      tripwire.Stamp
-	piece, nth int32 // its first piece, and which of that piece's extents it is
-	name       int32 // its place in the job's files, or in a twin's names
+	size       int64
+	mark       tripwire.Mark // that it had before its checks
+	piece, nth int32         // its first piece, and which of that piece's extents it is
+	file       int32         // its place in the job's files
+	copied     bool          // it is a twin's file that has checks of its own, and not those of the published file
 }
 
-// find returns the recorded file that has this inode. A newer file may have been given the same number, so the birth must be known too.
-func (r *record) find(info disk.Info) (f recordedFile, ok bool) {
+type recordedPath struct {
+	recordedFile
+	path string
+}
+
+// find returns the recorded file that has this mark.
+func (r *record) find(mark tripwire.Mark) (f recordedFile, ok bool) {
 	if r == nil {
 		return f, false
 	}
-	at, ok := slices.BinarySearchFunc(r.files, info.ID, func(f recordedFile, inode uint64) int { return cmp.Compare(f.stamp.Inode, inode) })
+	at, ok := slices.BinarySearchFunc(r.files, mark, func(f recordedFile, mark tripwire.Mark) int { return cmp.Compare(f.mark, mark) })
 	if !ok {
 		return f, false
 	}
-	return r.files[at], info.Born != 0 && info.Born <= r.files[at].stamp.Changed
+	return r.files[at], true
 }
 
 func (r *record) sortFiles() {
-	slices.SortFunc(r.files, func(a, b recordedFile) int { return cmp.Compare(a.stamp.Inode, b.stamp.Inode) })
+	slices.SortFunc(r.files, func(a, b recordedFile) int { return cmp.Compare(a.mark, b.mark) })
 }
 
-// Published says that the copy has passed, and is in place with these stamps. From now on no check lapses, since done has been earned.
-// Each call of untouched returns a function that reports whether a file with a stamp is known to be as it is now.
-func (c *Checker) Published(stamps []tripwire.Stamp, untouched func() func(file int, now tripwire.Stamp) bool) {
+// Published says that the copy has passed, and is in place. From now on no check lapses, since done has been earned.
+func (c *Checker) Published() {
 	var r *record
-	if c.History.Fresh > 0 {
-		r = &record{pieceSize: int64(c.Layout.PieceSize()), roots: make([]dataset.Hash, len(c.pieces)), parts: c.parts, config: c.Config, untouched: untouched}
+	if c.marks != nil {
+		r = &record{pieceSize: int64(c.Layout.PieceSize()), roots: make([]dataset.Hash, len(c.pieces)), parts: c.parts, config: &c.Config, paths: map[dataset.Hash]recordedPath{}}
 		for index := range c.pieces {
 			r.roots[index], _ = c.Disk.SyncedRoot(index)
 			nth := int32(0)
 			for e := range c.Layout.Extents(index) {
-				if e.Offset == 0 {
-					r.files = append(r.files, recordedFile{stamps[e.File], int32(index), nth, int32(e.File)})
+				if f := (recordedFile{size: c.Layout.Files[e.File].Size, mark: c.markOf(e.File), piece: int32(index), nth: nth, file: int32(e.File)}); e.Offset == 0 && f.mark != 0 {
+					if r.files = append(r.files, f); !c.Layout.Piece(index).Pack {
+						r.paths[r.roots[index]] = recordedPath{f, c.Disk.Path(e.File)}
+					}
 				}
 				nth++
 			}
 		}
 		r.sortFiles()
+		c.History.marks.Keep(func(mark tripwire.Mark) bool { _, ok := r.find(mark); return ok })
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -116,7 +124,16 @@ func (h *History) replace(published *record) {
 	if old := h.published; old != nil && old.pieces != nil { // otherwise its checker still has the spool
 		old.parts.close()
 	}
-	h.published, h.twin = published, nil
+	h.published = published
+	h.setTwin(nil)
+}
+
+// setTwin replaces the record of the twin. The caller holds mu.
+func (h *History) setTwin(twin *record) {
+	if h.twin != nil {
+		h.twin.wires.Close()
+	}
+	h.twin = twin
 }
 
 // retract comes before a published copy changes. The caller holds mu.
@@ -144,7 +161,7 @@ func (c *Checker) bequeath() bool {
 	if r == nil || r != h.published {
 		return false
 	}
-	r.pieces, r.config, r.untouched = append([]piece{}, c.pieces...), Config{}, nil
+	r.pieces, r.config = append([]piece{}, c.pieces...), nil
 	return true
 }
 
@@ -157,7 +174,7 @@ func (h *History) earlier() (e earlier) {
 	if h.published == nil || h.published.pieces == nil {
 		return e
 	}
-	if e.published = h.published; h.twin != nil && h.twin.folder == "" {
+	if e.published = h.published; h.twin != nil && h.twin.taken {
 		e.twin = h.twin
 	}
 	return e

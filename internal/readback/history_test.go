@@ -7,15 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/digest"
-	"mete/internal/disk"
 	"mete/internal/merkle"
 	"mete/internal/tripwire"
 )
@@ -34,10 +33,12 @@ type version struct {
 	t     *testing.T
 	truth [][]byte
 	read  [2]atomic.Int64                           // bytes of the large file, and of the small ones
+	moved func()                                    // if set, it is called while the copy is being moved into place
 	rot   func(file int, offset int64, data []byte) // if set, it sees each read
 }
 
 func (v *version) Path(file int) string { return filepath.Join(v.folder, v.layout.Files[file].Name) }
+func (v *version) Reopen(int)           {}
 func (v *version) Unpin(int) error      { return nil }
 
 func (v *version) UnpinPack(piece int) (tripwire.Stamp, error) { return v.PackStamp(piece, nil), nil }
@@ -103,6 +104,9 @@ func newVersion(t *testing.T, h *History, folder string, truth [][]byte) *versio
 func (v *version) finish() []int {
 	wrong, unread, err := v.Finish(v.t.Context(), false)
 	if wrong == nil && err == nil {
+		if v.moved != nil {
+			v.moved()
+		}
 		wrong, unread, err = v.Finish(v.t.Context(), true)
 	}
 	must(v.t, err)
@@ -124,32 +128,58 @@ type twoNights struct {
 	first   *version
 	twin    string
 	second  [][]byte
-	touched sync.Map // the linked files that another program has written to
 	// next is the second night, once its files are in place.
 	next *version
 }
 
 const changedPiece, changedFile = 7, 3
 
-func (n *twoNights) overwrite(path string, offset int64, data ...byte) {
+// write changes a file and restores its time. With hidden, it goes through a name that has been removed, as mete's own writes do.
+func (n *twoNights) write(hidden bool, path string, offset int64, data ...byte) {
 	info, err := os.Stat(path)
 	must(n.t, err)
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	must(n.t, err)
+	name := path
+	if hidden {
+		name += ".alias"
+		must(n.t, os.Link(path, name))
+	}
+	f, err := os.OpenFile(name, os.O_WRONLY, 0)
+	if must(n.t, err); hidden {
+		must(n.t, os.Remove(name))
+	}
 	_, err = f.WriteAt(data, offset)
 	must(n.t, err)
 	must(n.t, f.Close())
 	must(n.t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 }
 
+// spoil is another program's write. It comes at once, so that it may well leave even the change time as it was.
 func (n *twoNights) spoil(folder string, file int, offset int64) {
-	tick()
-	n.overwrite(filepath.Join(folder, n.first.layout.Files[file].Name), offset, ^n.first.truth[file][offset])
+	n.write(false, filepath.Join(folder, n.first.layout.Files[file].Name), offset, ^n.first.truth[file][offset])
 }
 
-func (n *twoNights) untouched(file int, _ tripwire.Stamp) bool {
-	_, touched := n.touched.Load(file)
-	return !touched
+// miswrite is a write of the second job's own that damages the large file.
+func (n *twoNights) miswrite(offset int64) {
+	n.write(true, n.next.Path(0), offset, ^n.first.truth[0][offset])
+}
+
+// spoilMapped changes a published file through a mapping that stays, and restores its time.
+func (n *twoNights) spoilMapped(path string) {
+	info, err := os.Stat(path)
+	must(n.t, err)
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(n.t, err)
+	data, err := syscall.Mmap(int(f.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	must(n.t, err)
+	n.t.Cleanup(func() { syscall.Munmap(data); f.Close() })
+	data[0] ^= 1
+	must(n.t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+}
+
+// relink moves the change time of a published file, as mete does when it links the file or prunes another name of it.
+func (n *twoNights) relink(file int) {
+	must(n.t, os.Link(n.first.Path(file), n.first.Path(file)+".old"))
+	must(n.t, os.Remove(n.first.Path(file)+".old"))
 }
 
 func (n *twoNights) publishFirst() {
@@ -169,12 +199,12 @@ func (n *twoNights) publishFirst() {
 	for file, data := range truth {
 		must(t, os.WriteFile(n.first.Path(file), data, 0o644))
 	}
-	if info, _ := disk.OS.Stat(n.first.Path(0)); info.Born == 0 || !tripwire.CanWatch(n.first.folder) {
-		t.Skip("this disk has no times of birth, or no watches")
+	if n.history.marks.Of(n.first.Path(0), true) == 0 {
+		t.Skip("this disk cannot show that a file has had no writer")
 	} else if wrong := n.first.finish(); wrong != nil {
 		t.Fatalf("the first night found %v wrong", wrong)
 	}
-	n.first.Published(n.first.TakeStamps(), func() func(int, tripwire.Stamp) bool { return n.untouched })
+	n.first.Published()
 }
 
 // buildTwin copies the large file, calls built, and has the twin checked once.
@@ -183,7 +213,7 @@ func (n *twoNights) buildTwin(built func(*twoNights)) {
 	pieces, _ := n.first.layout.FilePieces(1)
 	ctx, stop := context.WithCancel(n.t.Context())
 	defer stop()
-	cfg := &n.history.published.config
+	cfg := n.history.published.config
 	hash := cfg.Hash
 	cfg.Hash = func(piece int, data []byte) (dataset.Hash, digest.Part) {
 		if piece == pieces-1 {
@@ -196,7 +226,7 @@ func (n *twoNights) buildTwin(built func(*twoNights)) {
 	must(n.t, os.WriteFile(path, n.first.truth[0], 0o644))
 	must(n.t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 	built(n)
-	watch(ctx, n.first.folder, n.twin, false)
+	watch(ctx, n.first.folder, n.twin)
 }
 
 // importSecond patches the twin, and links the small files into it.
@@ -208,7 +238,7 @@ func (n *twoNights) importSecond() {
 	n.second[0][changedPiece*versionPiece+5000]++
 	n.next = newVersion(n.t, n.history, n.twin, n.second)
 	n.t.Cleanup(n.next.Close)
-	n.overwrite(n.next.Path(0), changedPiece*versionPiece, n.second[0][changedPiece*versionPiece:][:versionPiece]...)
+	n.write(true, n.next.Path(0), changedPiece*versionPiece, n.second[0][changedPiece*versionPiece:][:versionPiece]...)
 	for file := 1; file <= smallFiles; file++ {
 		if file == changedFile {
 			must(n.t, os.WriteFile(n.next.Path(file), n.second[file], 0o644))
@@ -236,7 +266,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 		"the checks grow too old during the job": {read: all,
 			begun: func(n *twoNights) {
 				n.next.finish()
-				n.next.finishing = never
+				n.next.rest(0)
 				n.now.Add(int64(fresh + 1))
 				clear(n.next.read[:])
 			}},
@@ -253,14 +283,14 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 		"the twin was copied wrongly":        {wrong: []int{2}, built: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
 		"the idle twin is written to":        {wrong: []int{2}, idle: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
 		"the staged file is written to":      {wrong: []int{2}, begun: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
-		"the patch damages the piece before": {wrong: []int{changedPiece - 1}, imported: func(n *twoNights) { n.spoil(n.twin, 0, changedPiece*versionPiece-1) }},
-		"the patch damages the piece after":  {wrong: []int{changedPiece + 1}, imported: func(n *twoNights) { n.spoil(n.twin, 0, (changedPiece+1)*versionPiece) }},
+		"the patch damages the piece before": {wrong: []int{changedPiece - 1}, imported: func(n *twoNights) { n.miswrite(changedPiece*versionPiece - 1) }},
+		"the patch damages the piece after":  {wrong: []int{changedPiece + 1}, imported: func(n *twoNights) { n.miswrite((changedPiece + 1) * versionPiece) }},
 		"the patch is lost": {wrong: []int{changedPiece},
 			imported: func(n *twoNights) {
-				n.overwrite(n.next.Path(0), 0, n.first.truth[0]...)
+				n.write(true, n.next.Path(0), 0, n.first.truth[0]...)
 			}},
 		"a write keeps the root, as a crafted change does under the crash rule": {rewritten: []int{2}, wrong: []int{2},
-			imported: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
+			imported: func(n *twoNights) { n.miswrite(250_000) }},
 		"a piece arrives whose bytes are in place": {rewritten: []int{2}, read: change,
 			begun: func(n *twoNights) { n.next.Unwritten(2) }},
 		"a piece is wrongly said to be in place": {wrong: []int{2},
@@ -273,9 +303,22 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 				n.spoil(n.twin, 0, 250_000)
 			}},
 		"a linked file is written to": {wrong: []int{packPiece},
-			idle: func(n *twoNights) { n.spoil(n.first.folder, 1, 0); n.touched.Store(1, true) }},
+			idle: func(n *twoNights) { n.spoil(n.first.folder, 1, 0) }},
+		"a linked file is written to while mete moves its change time": {wrong: []int{packPiece},
+			imported: func(n *twoNights) { n.relink(1); n.spoil(n.first.folder, 1, 0); n.relink(1) }},
+		"a linked file is written to through a name that has been pruned": {wrong: []int{packPiece},
+			idle: func(n *twoNights) { n.write(true, n.first.Path(1), 0, ^n.first.truth[1][0]) }},
+		"a linked file is written to through a mapping that stays": {wrong: []int{packPiece},
+			idle: func(n *twoNights) { n.spoilMapped(n.first.Path(1)) }},
+		"a linked file is written to during the move": {wrong: []int{packPiece},
+			begun: func(n *twoNights) { n.next.moved = func() { n.spoil(n.twin, 1, 0) } }},
+		"mete's own links and modes cost no read": {read: change,
+			idle: func(n *twoNights) { n.relink(1); must(n.t, os.Chmod(n.first.Path(2), 0o444)) }},
+		"the twin is written to before the job's own watch": {wrong: []int{2}, imported: func(n *twoNights) { n.spoil(n.twin, 0, 250_000) }},
+		"the idle twin is written to through a mapping that stays": {wrong: []int{0},
+			idle: func(n *twoNights) { n.spoilMapped(filepath.Join(n.twin, "f00")) }},
 		"the new small file is lost": {wrong: []int{packPiece},
-			imported: func(n *twoNights) { n.overwrite(n.next.Path(changedFile), 0, 1) }},
+			imported: func(n *twoNights) { n.write(false, n.next.Path(changedFile), 0, 1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -294,7 +337,7 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			n.now.Add(int64(time.Second))
 			n.importSecond()
 			c.imported(n)
-			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), Past{Untouched: func(file int, now tripwire.Stamp) bool { return file > 0 && n.untouched(file, now) }})
+			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), Past{Checks: true})
 			for piece := range n.next.roots {
 				if piece == changedPiece || slices.Contains(c.rewritten, piece) {
 					n.next.Stored(piece, n.next.layout.Gather(piece, n.second), nil)

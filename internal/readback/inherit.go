@@ -5,16 +5,13 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
-	"mete/internal/disk"
-	"mete/internal/tripwire"
 )
 
 // An earlier job's check stands for an extent of this job if all of these hold:
 //
-//  1. The file is the very one that was checked, or the twin's clone of it.
+//  1. The file is the very one that was checked, or a clone of it.
 //  2. The check is young enough, and found the root that the extent must have now, at the same offset.
-//  3. Nobody has written to the extent since. Either the whole file is untouched, or it comes from
-//     the twin, has been watched since this job began, and this job has left the piece in place.
+//  3. Nobody has written to the extent since; see marks.go.
 
 // A voucher is an earlier check of one extent.
 type voucher struct {
@@ -24,26 +21,15 @@ type voucher struct {
 }
 
 // vouch returns the earlier check of an extent, if one stands but for its root.
-func (c *Checker) vouch(fsys disk.FS, from earlier, e dataset.Extent, inPlace bool) (v voucher, ok bool) {
-	info, err := fsys.Stat(c.Disk.Path(e.File))
-	if err != nil {
-		return v, false
-	}
+func (c *Checker) vouch(from earlier, e dataset.Extent, inPlace bool) (v voucher, ok bool) {
 	r := from.published
-	f, inTwin := from.twin.find(info)
-	if !inTwin {
-		if f, ok = r.find(info); !ok || f.stamp.Modified != info.Modified {
-			return v, false
-		}
-	}
-	if !(inTwin && inPlace) && !c.untouched(e.File, tripwire.StampFrom(info)) {
-		return v, false
-	} else if e.Offset%r.pieceSize != 0 || min(f.stamp.Size-e.Offset, r.pieceSize) != int64(e.Size) {
+	f, ok := c.origin(from, e.File, inPlace)
+	if !ok || e.Offset%r.pieceSize != 0 || min(f.size-e.Offset, r.pieceSize) != int64(e.Size) {
 		return v, false
 	}
 	index := int(f.piece) + int(e.Offset/r.pieceSize)
 	v.piece, v.root = r.pieces[index], r.roots[index]
-	if inTwin && from.twin.at != nil {
+	if f.copied {
 		v.at = from.twin.at[index]
 	}
 	if v.state != checked || c.History.clock.now()-v.at > c.History.Fresh/8*7 {
@@ -73,13 +59,11 @@ func (c *Checker) inherit(index int, was piece, buf []byte) bool {
 		return false
 	}
 	want, _ := c.Disk.SyncedRoot(index) // no voucher has the zero root
-	fsys, release := disk.Keeping(disk.OS)
-	defer release()
 	extents := slices.Collect(c.Layout.Extents(index))
 	vouchers, lacking := make([]voucher, len(extents)), []int(nil)
 	for nth, e := range extents {
 		var ok bool
-		if vouchers[nth], ok = c.vouch(fsys, from, e, was.inPlace && u.watchedFromStart); !ok {
+		if vouchers[nth], ok = c.vouch(from, e, was.inPlace); !ok {
 			lacking = append(lacking, nth)
 		}
 	}
@@ -121,7 +105,7 @@ func (c *Checker) acceptInherited(index int, as piece) bool {
 	if p.turn != as.turn || c.earlier.published == nil || p.seenHead != 0 && p.seenHead != as.head || p.seenTail != 0 && p.seenTail != as.tail {
 		return false
 	}
-	p.part, p.members, p.at, p.head, p.tail = as.part, as.members, as.at, as.head, as.tail
+	p.part, p.members, p.at, p.pass, p.head, p.tail = as.part, as.members, as.at, 0, as.head, as.tail
 	c.set(index, checked)
 	return true
 }
@@ -133,16 +117,4 @@ func (c *Checker) keepMembers(roots []dataset.Hash) place {
 		joined = append(joined, roots[i][:]...)
 	}
 	return c.parts.put(joined)
-}
-
-// watchTwinFiles lays a wire on each large file that comes from the twin, before this job's own writes can hide another program's.
-func (c *Checker) watchTwinFiles() {
-	for i := 0; i < len(c.units) && c.earlier.twin != nil; i++ {
-		if u := &c.units[i]; u.absent > 0 && c.readableEarly(u) {
-			info, _ := disk.OS.Stat(c.path(u))
-			if _, ok := c.earlier.twin.find(info); ok && c.lay(u, false) == nil {
-				u.watchedFromStart = u.guard == watched
-			}
-		}
-	}
 }

@@ -139,7 +139,7 @@ func (c *Checker) accept(index int, was piece, w window, part digest.Part) {
 	if p.turn != was.turn {
 		return
 	}
-	p.part, p.members, p.at, p.head, p.tail = was.part, was.members, was.at, head, tail
+	p.part, p.members, p.at, p.pass, p.head, p.tail = was.part, was.members, was.at, was.pass, head, tail
 	c.set(index, checked)
 	// Writing this piece rewrote the edges of its neighbours, which may have been checked before that.
 	if c.sharesFile(index, index-1) {

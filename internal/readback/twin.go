@@ -2,6 +2,7 @@ package readback
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"mete/internal/dataset"
@@ -14,59 +15,76 @@ import (
 
 // WatchTwin comes before the twin of the published copy is built. Call the result once the twin of out is in a folder.
 // That keeps the twin's checks young until ctx ends. Without Fresh, or if the copy has changed in between, it does nothing.
-func (h *History) WatchTwin() func(ctx context.Context, out, folder string, cloned bool) {
+func (h *History) WatchTwin() func(ctx context.Context, out, folder string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	original := h.published
-	if h.twin = nil; original == nil || original.untouched == nil {
-		return func(context.Context, string, string, bool) {}
+	if h.setTwin(nil); original == nil || original.config == nil {
+		return func(context.Context, string, string) {}
 	}
-	cfg, untouched := original.config, original.untouched
-	return func(ctx context.Context, out, folder string, cloned bool) {
-		twin := surveyTwin(ctx, cfg, original, out, folder, cloned, untouched())
-		if !cloned && len(twin.files) > 0 {
-			twin.at = rollTwin(ctx, cfg, original, twin)
+	cfg := *original.config
+	return func(ctx context.Context, out, folder string) {
+		twin := h.surveyTwin(ctx, cfg.Layout, original, out, folder)
+		if slices.ContainsFunc(twin.files, func(f recordedFile) bool { return f.copied }) {
+			twin.at = rollTwin(ctx, cfg, original, twin, folder)
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if h.published == original {
-			h.twin = twin
+			h.setTwin(twin)
+		} else {
+			twin.wires.Close()
 		}
 	}
 }
 
-// surveyTwin records the twin's files. A clone counts only if nobody has touched its original.
-func surveyTwin(ctx context.Context, cfg Config, original *record, out, folder string, cloned bool, untouched func(int, tripwire.Stamp) bool) *record {
-	twin := &record{folder: folder}
-	fsys, release := disk.Keeping(disk.OS)
-	defer release()
-	files := slices.Clone(original.files)
-	slices.SortFunc(files, func(a, b recordedFile) int { return int(a.name - b.name) })
+// A watchedFile is a large file of a twin. A job's own writes end its mark, so it has a wire too, which ignores those.
+type watchedFile struct {
+	recordedPath
+	wire int
+}
+
+// surveyTwin marks and records the twin's files.
+func (h *History) surveyTwin(ctx context.Context, layout *dataset.Layout, original *record, out, folder string) *record {
+	files, large := slices.Clone(original.files), 0
+	slices.SortFunc(files, func(a, b recordedFile) int { return int(a.file - b.file) })
 	for _, f := range files {
-		name := cfg.Layout.Files[f.name].Name
-		info, err := fsys.Stat(disk.Join(folder, name))
+		if f.size >= LargeFile {
+			large++
+		}
+	}
+	twin := &record{wires: tripwire.New(large), watched: map[string]watchedFile{}}
+	for _, was := range files {
 		if ctx.Err() != nil {
 			break
-		} else if err != nil || info.Type != 0 || info.ID == f.stamp.Inode || info.Size != f.stamp.Size || info.Modified != f.stamp.Modified {
-			continue
-		} else if now, _ := fsys.Stat(disk.Join(out, name)); cloned && (now.ID != f.stamp.Inode || !untouched(int(f.name), tripwire.StampFrom(now))) {
+		}
+		f, name := was, layout.Files[was.file].Name
+		path, wire := disk.Join(folder, name), len(twin.watched)
+		if f.mark = h.marks.Of(path, f.size >= LargeFile); f.mark == 0 || f.mark == was.mark { // a link needs no record of its own
 			continue
 		}
-		twin.files, twin.names = append(twin.files, recordedFile{tripwire.StampFrom(info), f.piece, f.nth, int32(len(twin.names))}), append(twin.names, name)
+		watched := f.size >= LargeFile && twin.wires.Lay(wire, path, true)
+		f.copied = !h.isClone(path, recordedPath{was, disk.Join(out, name)})
+		if twin.files = append(twin.files, f); watched {
+			twin.watched[name] = watchedFile{recordedPath{f, path}, wire}
+		}
 	}
+	twin.sortFiles()
 	return twin
 }
 
 // rollTwin reads the pieces that lie wholly in the twin, round and round, and returns the moment of each one's last check.
 // A wrong piece gets none, so the job that takes the twin reads it, and repairs it.
-func rollTwin(ctx context.Context, cfg Config, original, twin *record) []moment {
-	cfg.Disk, cfg.Retry = twinDisk{cfg.Disk, cfg.Layout, twin.folder, original.roots}, func(_ int, read func() error) error { return read() }
+func rollTwin(ctx context.Context, cfg Config, original, twin *record, folder string) []moment {
+	cfg.Disk, cfg.Retry = twinDisk{cfg.Disk, cfg.Layout, folder, original.roots}, func(_ int, read func() error) error { return read() }
 	c := New(cfg)
 	defer c.Close()
 	c.ofTwin = true
 	extents := make([]int, len(c.units))
 	for _, f := range twin.files {
-		extents[c.pieces[f.piece].unit]++
+		if f.copied {
+			extents[c.pieces[f.piece].unit]++
+		}
 	}
 	for index := range c.pieces {
 		p := &c.pieces[index]
@@ -84,27 +102,19 @@ func rollTwin(ctx context.Context, cfg Config, original, twin *record) []moment 
 }
 
 // HandOver comes just before a job may take the twin, and after the function that WatchTwin returned has ended.
-// It forgets the files that have been touched since they were surveyed, or that an earlier try has taken.
+// From then on only its wire guards a large file. An earlier try may have written to the twin, so a second call forgets that.
 func (h *History) HandOver() {
 	if h == nil {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	twin := h.twin
-	if twin == nil || twin.folder == "" {
-		h.twin = nil
+	if h.twin == nil || h.twin.taken {
+		h.setTwin(nil)
 		return
 	}
-	_ = disk.Each(disk.OS, len(twin.files), func(fsys disk.FS, i int) error {
-		f := &twin.files[i]
-		if info, _ := fsys.Stat(disk.Join(twin.folder, twin.names[f.name])); tripwire.StampFrom(info) != f.stamp {
-			f.stamp = tripwire.Stamp{}
-		}
-		return nil
-	})
-	twin.files, twin.folder, twin.names = slices.DeleteFunc(twin.files, func(f recordedFile) bool { return f.stamp == tripwire.Stamp{} }), "", nil
-	twin.sortFiles()
+	h.twin.taken = true
+	maps.DeleteFunc(h.twin.watched, func(_ string, f watchedFile) bool { return h.marks.Of(f.path, true) != f.mark })
 }
 
 // A twinDisk reads a twin's files in place of the published ones. It serves only Roll.

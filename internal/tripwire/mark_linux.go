@@ -3,6 +3,7 @@ package tripwire
 import (
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -16,17 +17,56 @@ var marks = sync.OnceValues(func() (int, error) { return unix.InotifyInit1(unix.
 // The mark is the number of an inotify watch that ends at its first event. The kernel gives the same number
 // again for as long as that watch lasts on that file, and a new number afterwards. A write through a mapping
 // raises no event until the mapping is given up, so there must also be no writer at the moment of the call.
-func MarkOf(file *os.File) Mark {
-	fd := int(file.Fd())
-	instance, err := marks()
-	if err != nil || !hasNoWriter(fd) {
+func MarkOf(file *os.File) Mark { return markOpen(int(file.Fd())) }
+
+func markOpen(fd int) Mark {
+	if !hasNoWriter(fd) {
 		return 0
 	}
-	watch, err := unix.InotifyAddWatch(instance, "/proc/self/fd/"+strconv.Itoa(fd), unix.IN_MODIFY|unix.IN_CLOSE_WRITE|unix.IN_ONESHOT)
+	return watchForWrites("/proc/self/fd/"+strconv.Itoa(fd), 0)
+}
+
+// watchForWrites returns the number of the watch on a file, which it adds if there is none.
+func watchForWrites(path string, flags uint32) Mark {
+	instance, err := marks()
+	if err != nil {
+		return 0
+	}
+	watch, err := unix.InotifyAddWatch(instance, path, unix.IN_MODIFY|unix.IN_CLOSE_WRITE|unix.IN_ONESHOT|flags)
 	if err != nil {
 		return 0
 	}
 	return Mark(watch)
+}
+
+// markPath is MarkOf for a name. Unless strict, it does not ask whether the file has a writer, which saves opening it.
+func markPath(path string, strict bool) Mark {
+	if !strict {
+		return watchForWrites(path, unix.IN_DONT_FOLLOW)
+	}
+	fd, err := openToLook(path)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	return markOpen(fd)
+}
+
+func openToLook(path string) (fd int, err error) {
+	return unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+}
+
+func unmark(m Mark) {
+	if instance, err := marks(); err == nil {
+		_, _ = unix.InotifyRmWatch(instance, uint32(m)) // fails if the watch has ended
+	}
+}
+
+// mostWatches returns how many watches all of this user's programs may have together.
+func mostWatches() int64 {
+	text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
+	most, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return most
 }
 
 // hasNoWriter reports whether this kernel sees all of a file's writers, and there is none now.
