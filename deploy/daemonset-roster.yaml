@@ -1,5 +1,5 @@
 # Runs `mete agent` on every node of a roster, for nodes that may lie. The dataset is at /var/lib/mete/data/current.
-# docs/operations.md says how to enrol the nodes. Change the image and the URL.
+# docs/deployment.md says how to enrol the nodes. Change the image and the URL.
 
 apiVersion: v1
 kind: ConfigMap

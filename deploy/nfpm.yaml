@@ -18,5 +18,6 @@ contents:
   - {dst: /usr/share/doc/mete, type: dir}
   - {src: LICENSE, dst: /usr/share/doc/mete/LICENSE}
   - {src: README.md, dst: /usr/share/doc/mete/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/mete/CHANGELOG.md}
   - {src: docs, dst: /usr/share/doc/mete/docs, type: tree}
   - {src: deploy, dst: /usr/share/doc/mete/deploy, type: tree}

@@ -33,7 +33,7 @@ package_version() {
 # gather_documents fills $work/common. The journal is not shipped, so links to it become plain text.
 gather_documents() {
 	mkdir -p "$work/common/completions"
-	git ls-files -z LICENSE README.md docs deploy ':!deploy/*release.sh' ':!deploy/nfpm.yaml' |
+	git ls-files -z LICENSE README.md CHANGELOG.md docs deploy ':!deploy/*release.sh' ':!deploy/nfpm.yaml' |
 		xargs -0 cp --parents -t "$work/common"
 	chmod -R u=rwX,go=rX "$work/common"
 	find "$work/common" -name '*.md' -exec sed -zEi \

@@ -7,7 +7,7 @@
 | P17 | A stale seal stops a tree. |
 | P21 | The digest comes from the accepted bytes, with which [the disk is compared](../docs/design/verification.md). |
 | P30 | A peer waits for its [partners](partners.md) instead of the whole fleet. |
-| P35 | A copy follows a source that [widens a mode](../docs/output.md#permissions), unless the operator changed that mode. |
+| P35 | A copy follows a source that [widens a mode](../docs/permissions.md), unless the operator changed that mode. |
 | P39 | A roster may admit nodes that it does not list. |
 | P61 | Links that lead out of the tree are copied, but never written through. |
 

@@ -42,22 +42,21 @@ func TestTheRecipesForFollowersWorkAsWritten(t *testing.T) {
 func TestTheTablesOfDatasetsWorkAsWritten(t *testing.T) {
 	r := newReader(t, "s3://archive/grch38/", "./ref/", "hf://example/model@main/", "./model/", "/data/", "data/",
 		`hours = "22:00-06:00"`, "") // or the test would pass only at night
-	r.on("node", writes("FILE", r.quote("operations.md", "[dataset.genome]")), publishes("ref", 1), publishes("model", 1), makesFleet(),
-		"export METE_FLEET=fleet/fleet.json METE_KEY=fleet/keys/alpha.key METE_MARKER=SHA256SUMS METE_FAULTS=crash", r.quote("operations.md", "mete agent --config FILE")+" &")
+	r.on("node", writes("FILE", r.quote("agents.md", "[dataset.genome]")), publishes("ref", 1), publishes("model", 1), makesFleet(),
+		"export METE_FLEET=fleet/fleet.json METE_KEY=fleet/keys/alpha.key METE_MARKER=SHA256SUMS METE_FAULTS=crash", r.quote("agents.md", "mete agent --config FILE")+" &")
 	for _, release := range []string{":", publishes("ref", 2) + "\n" + publishes("model", 3)} {
 		r.on("node", release, "mete status --config FILE --wait 5m", "diff -r ref data/genome/current/", "diff -r model data/weights/current/")
 	}
 }
 
 func TestTheSystemdUnitsCommandWorksAsWritten(t *testing.T) {
-	r := newReader(t, "/etc/mete/", "", "/var/lib/mete/", "", "https://releases.example", "", "alpha.key ", "peer.key ")
+	r := newReader(t, "/etc/mete/", "", "/var/lib/mete/", "", "https://releases.example", "")
 	_, command, _ := strings.Cut(r.page("../deploy/mete.service"), "\nExecStart=")
 	command, _, _ = strings.Cut(command, "\n")
-	status := strings.Split(r.quote("operations.md", "--wait 2h"), "\n")
 	r.on("alpha", writes("mete.toml", r.page("../deploy/mete.toml")), makesFleet(), "cp fleet/fleet.json .; cp fleet/keys/* peer.key", publishes("ref", 1),
 		"export VAULT_URL=./ref/ METE_MARKER=SHA256SUMS METE_FAULTS=crash", command+" &")
 	for _, release := range []string{":", publishes("ref", 2)} {
-		r.on("alpha", release, status[2], status[0], "diff -r ref data/current/")
+		r.on("alpha", release, "mete status --config mete.toml --wait 5m", "diff -r ref data/current/")
 	}
 }
 

@@ -101,11 +101,19 @@ func (r *reader) page(name string) string {
 
 var codeInMarkdown = regexp.MustCompile("(?s)```\\w*\n(.*?)```|\n\n((?:    [^\n]*\n)+)|`([^`]+)`")
 
-// quote returns the first block or span of code in a page that has some words.
+var prompted = regexp.MustCompile(`(?m)^\$ (.*)`)
+
+// quote returns the first block or span of code in a page that has some words. Of a block with prompts, it returns only the commands.
 func (r *reader) quote(page, words string) string {
 	r.Helper()
 	for _, match := range codeInMarkdown.FindAllStringSubmatch(r.page(page), -1) {
 		if code := strings.Join(match[1:], ""); strings.Contains(code, words) {
+			if commands := prompted.FindAllStringSubmatch(code, -1); commands != nil {
+				code = ""
+				for _, command := range commands {
+					code += command[1] + "\n"
+				}
+			}
 			return strings.TrimSpace(code)
 		}
 	}

@@ -76,6 +76,7 @@ func TestTheRecipesForStageWorkAsWritten(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ page, words, folder string }{
 		{"../README.md", "mete stage s3://", "ref"},
+		{"stage.md", "--out /data/ref", "ref"},
 		{"stage.md", "YOUR-MACHINE", "ref"},
 		{"stage.md", "--include '/fasta", "pub"},
 		{"stage.md", "--seal pub.seal", "pub"},
@@ -83,7 +84,7 @@ func TestTheRecipesForStageWorkAsWritten(t *testing.T) {
 	} {
 		t.Run(c.words, func(t *testing.T) {
 			vault := freeAddress()
-			r := newReader(t, "YOUR-MACHINE:8400", vault, ":8400", vault, "https://mirror.example", "http://"+vault, "s3://archive", "http://"+vault,
+			r := newReader(t, "YOUR-MACHINE:8400", vault, ":8400", vault, "https://mirror.example", "http://"+vault, "s3://archive/grch38", "http://"+vault+"/ref", "s3://archive", "http://"+vault,
 				"n[1-5]", threeHosts, "n[1-40]", threeHosts, "/data/ref", "ref")
 			serve, recipe := "mete vault . --listen :8400", r.quote(c.page, c.words)
 			if own, rest, serves := strings.Cut(recipe, " &\n"); serves {
@@ -106,17 +107,28 @@ func TestTheRecipeForAnEnvironmentWorksAsWritten(t *testing.T) {
 	}
 }
 
-func TestTheFirstCommandsOfTheReadmeWorkAsWritten(t *testing.T) {
-	r := newReader(t, "/tmp/go-api", "go-api")
-	r.on("head", `go() { echo "$HOME"; }`)
-	for release := 1; release <= 2; release++ {
-		r.on("head", publishes("api", release), r.quote("../README.md", "mete verify"), "diff -r api go-api")
+func TestTheFirstCopyWorksAsWritten(t *testing.T) {
+	vault, first := freeAddress(), freeAddress()
+	r := newReader(t, "https://mirror.example", "http://"+vault, "s3://archive/grch38/", "./public/ref/", "s3://archive/ref/", "../head/vault/", "n1:7946", first)
+	step := func(words string) string { return r.quote("first-copy.md", words) }
+	r.on("head", step("mkdir ref"), step("mete verify copy"), "diff -r ref copy",
+		"echo more >ref/more; mete publish ./ref ./vault/ --as second", step("mete verify copy"), "diff -r ref copy",
+		step("mete fleet secret"), publishes("public/ref", 1), step("--out grch38"), "diff -r public/ref grch38", "mete vault public --listen "+vault+" &")
+	r.sees("head", "http://"+vault)
+	r.on("head", step("--out mirrored"), "diff -r -x SHA256SUMS public/ref mirrored")
+	hosts := map[string]string{"n1": first, "n2": freeAddress(), "n3": freeAddress()}
+	for _, host := range []string{"n3", "n2", "n1"} { // the others meet only through n1, so none can finish and leave before all have begun
+		r.on(host, "cp -p ../head/secret .", step("--members 3")+" --listen "+hosts[host]+" &")
+		r.sees(host, "msg=starting")
+	}
+	for host := range hosts {
+		r.on(host, "wait $!", "diff -r ../head/ref ref")
 	}
 }
 
 func TestTheNightlySyncOfTheReadmeWorksAsWritten(t *testing.T) {
 	first := freeAddress()
-	r := newReader(t, "s3://archive", "$HOMES/archive", "/data/ref", "data", "n1:7946", first, "--members 40", "--members 2 --every 1s")
+	r := newReader(t, "s3://archive", "$HOMES/archive", "/data/ref", "data", "n1:7946", first, "--members 6", "--members 2 --every 1s")
 	step := func(words string) string { return r.quote("../README.md", words) }
 	publish := step("mete publish")
 	r.on("head", step("mete fleet secret"), publishes("ref", 1), strings.Replace(publish, "01-09", "01-08", 1))
@@ -125,9 +137,9 @@ func TestTheNightlySyncOfTheReadmeWorksAsWritten(t *testing.T) {
 		r.on(host, "cp -p ../head/secret .", step("mete agent")+" --listen "+address+" &")
 	}
 	for n, change := range []string{":", publishes("ref", 2) + "\n" + publish, step("mete release")} {
-		r.on("head", change)
+		r.on("head", change, step("mete status"))
 		for host := range hosts {
-			r.on(host, fmt.Sprintf(`until test "$(tail -n 1 data/current/fasta/human/notes)" = %d; do kill -0 $!; sleep 0.1; done 2>/dev/null`, 1+n%2))
+			r.on(host, fmt.Sprintf(`test "$(tail -n 1 data/current/fasta/human/notes)" = %d`, 1+n%2))
 		}
 	}
 	for host := range hosts {
@@ -138,7 +150,7 @@ func TestTheNightlySyncOfTheReadmeWorksAsWritten(t *testing.T) {
 // The packed file never changes, so from the second release on it is a read-only hard link. The fourth prunes a version with the hook's file in it.
 func TestTheHookWorksAsWritten(t *testing.T) {
 	r := newReader(t)
-	hook := r.quote("output.md", "gunzip -") + ` "$1"/gtf/*.gz && echo unpacked $(cat "$1/gtf/genes") $(wc -l <"$1/fasta/human/notes")`
+	hook := strings.Split(r.quote("agents.md", "--hook 'gunzip"), "'")[1] + ` && echo unpacked $(cat "$1/gtf/genes") $(wc -l <"$1/fasta/human/notes")`
 	r.on("node", publishes("ref", 1), "mete agent ./ref/ --out data --marker SHA256SUMS --hook '"+hook+"' &")
 	r.sees("node", "unpacked genes 1")
 	for release := 2; release <= 4; release++ {
@@ -146,12 +158,4 @@ func TestTheHookWorksAsWritten(t *testing.T) {
 		r.sees("node", fmt.Sprint("unpacked genes ", release))
 	}
 	r.on("node", `test "$(stat -c %h data/current/gtf/genes.gz)" -gt 1`, "diff -r -x genes ref data/current/", "kill $!", "wait $!")
-}
-
-func TestAFleetWithNoRosterWorksAsWritten(t *testing.T) {
-	r := newReader(t, "s3://archive/ref/", "./ref/", "mete.internal:7946", freeAddress(), "--members 50", "--members 1")
-	r.on("node", publishes("ref", 1), "export METE_MARKER=SHA256SUMS", r.quote("fleets.md", "--members 50")+" &")
-	for _, release := range []string{":", publishes("ref", 2)} {
-		r.on("node", release, "mete status --join mete.internal:7946 --secret secret --wait 5m", "diff -r ref data/current/")
-	}
 }

@@ -127,7 +127,8 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if err = p.check(); err != nil {
 		return cfg, terms, err
 	}
-	if err = cmp.Or(checkApart(rawURL, p.out), p.checkReuse()); err != nil {
+	reuse, err := p.reusable()
+	if err = cmp.Or(checkApart(rawURL, p.out), err); err != nil {
 		return cfg, terms, err
 	}
 	if terms, err = p.terms(rawURL); err != nil {
@@ -145,7 +146,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Began: time.Now()}
 	cfg.Overdraft, cfg.OverdraftAfter = int64(p.overdraft.chunks), p.overdraft.after
 	cfg.Rehash, cfg.Scrub, terms.MaxReads = p.rehash, p.scrub, p.maxReads
-	terms.Meter, cfg.RegionalCopy = &p.meter, p.regionalCopy
+	terms.Meter, cfg.RegionalCopy, cfg.Policy.Reuse = &p.meter, p.regionalCopy, reuse
 	cfg.Policy.Host, cfg.Policy.Mirror = source.Host(rawURL), p.options.Canonical != ""
 	if err = p.locate(ctx, &cfg); err != nil {
 		return cfg, terms, err

@@ -7,7 +7,7 @@ import (
 	"unicode/utf8"
 )
 
-// Limits on one job's tree. docs/sources.md states them.
+// Limits on one job's tree. docs/limits.md states them.
 const (
 	MaxEntries   = 8_000_000 // files, folders and links
 	MaxTextBytes = 2 << 30   // of all names, versions and link targets

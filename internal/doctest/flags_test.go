@@ -21,7 +21,7 @@ const flagsPageTop = `# Commands and flags
 <!-- This page is generated from the code. To refresh it, run: go test ./internal/doctest -update -->
 
 Run ` + "`mete COMMAND --help`" + ` for a description of a command, with examples. Every flag can also be set in the environment,
-or in a file that ` + "`--config`" + ` names; see [Settings](operations.md#settings). The [glossary](glossary.md) explains the terms.
+or in a file that ` + "`--config`" + ` names; see [Settings](deployment.md#settings). The [glossary](glossary.md) explains the terms.
 
 Durations are written as in ` + "`30s`, `10m` or `2h`, and sizes as in `10000`, `50MB` or `1.5GiB`" + `.
 `
