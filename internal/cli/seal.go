@@ -25,7 +25,7 @@ You do not need this command if you use 'mete publish', which seals every releas
 
 Give the nodes FILE, or its URL, as --seal. They then ask the vault only for bytes,
 so no unfinished upload or cache can mix two versions. You can instead publish FILE
-as NAME.seal beside a single file, or as .mete.seal at the top of a folder. Nodes find
+as NAME` + seal.Suffix + ` beside a single file, or as ` + seal.TreeName + ` at the top of a folder. Nodes find
 it there with no flag, and compare it with the vault's listing.
 
 With --from, seal hashes your own copy and reads no data from the vault. It also
@@ -41,26 +41,7 @@ only the new bytes of an edited file. Give --reuse from the first version on; it
 need not exist yet. Seal then skips each file whose name, size and ETag are unchanged,
 and so misses a change that the vault's ETag misses. It still reads a file whose ETag
 is only an mtime and a size, or that comes from --from, unless you give --trust-mtime.
-With --from and no URL, it skips the files whose ctime proves them unchanged.` + seal.Suffix + `, or
-for a tree as ` + seal.TreeName + ` at its top. Peers find it there, and compare it with the
-vault's listing. A stale seal then stops a tree; a single file's counts as absent.
-
-With --from, seal hashes your own copy and reads nothing from the vault. It also
-takes modes, mtimes, links, empty folders and hidden files from there, which most
-vaults do not list. With a URL too, the vault must already serve that copy. With
-none, you can seal before the upload, but peers must be given the seal as --seal.
-
-Without --from, seal reads the data from the vault. Each file is held to the vault's
-own sum. One that has none is read twice, if it comes over plain HTTP from another
-machine; see --read-twice.
-
-With --reuse, the seal also says what has changed since the last ones, so that peers
-buy only the new bytes of an edited file. Give it from the first night on, when the
-file that it names need not exist. A file whose name, size and version are as in the
-last seal is not read. The seal then misses a change that the vault's ETag misses. So
-a file whose ETag is only its mtime and size, or that comes from --from, is read all
-the same, unless --trust-mtime is given. But with --from and no URL, a file is spared
-if its change time proves that nobody has written to it, as on ext4 and XFS.`,
+With --from and no URL, it skips the files whose ctime proves them unchanged.`,
 		Example: `  mete seal --from /data/ref --out ref.seal --peers 800
   mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
   mete seal s3://archive/grch38/ --reuse last.seal --out last.seal

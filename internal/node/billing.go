@@ -33,7 +33,7 @@ func (n *Node) endBilling() {
 		err = depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed, Keys: j.Keys, Over: true}.Note(n.cfg.Out)
 	}
 	if err != nil {
-		n.cfg.Log.Warn("could not note that the night is over; its reads may count towards the next one's --max-reads", "err", err)
+		n.cfg.Log.Warn("could not note that the sync is over; its reads may count towards the next one's --max-reads", "err", err)
 	}
 }
 

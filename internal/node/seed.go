@@ -56,7 +56,7 @@ func seedHasAged(cfg Config) bool {
 // warnIfAged is for a night that began under a fresh seed.
 func warnIfAged(cfg Config) {
 	if drawn, _ := cfg.Job.Drawn(); seedHasAged(cfg) {
-		cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
+		cfg.Log.Warn("going on with a sync that began while its seed was fresh; if chosen machines may have been broken into since, "+
 			"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
 	}
 }
@@ -73,6 +73,6 @@ func (n *Node) warnOfOldSeed(saved int) {
 // forgetSeedAge has the next run judge the seed's age afresh.
 func (n *Node) forgetSeedAge() {
 	if err := seedNote.Remove(n.cfg.Out); err != nil {
-		n.cfg.Log.Warn("could not note that the night is over; should this copy be lost, give a new --seed", "err", err)
+		n.cfg.Log.Warn("could not note that the sync is over; should this copy be lost, give a new --seed", "err", err)
 	}
 }

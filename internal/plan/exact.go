@@ -37,7 +37,7 @@ func (p *Plan) aboutExactReads() string {
 	if c == nil {
 		return ""
 	}
-	text := fmt.Sprintf("With --exact-reads a bad night costs less once %d of the %d liars are caught forging. If all are caught early, the worst\n"+
+	text := fmt.Sprintf("With --exact-reads a bad sync costs less once %d of the %d liars are caught forging. If all are caught early, the worst\n"+
 		"peer reads about %s (%.1f shares), and the whole bill is %.2f. Liars that stay silent cost as much as without it.\n",
 		c.Fewest, p.Liars, humanize.Comma(c.Night.Peer), float64(c.Night.Peer)/max(p.Share, 1), c.Night.Cost)
 	if !c.Declared {

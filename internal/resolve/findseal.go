@@ -107,7 +107,7 @@ func (l *Listing) checkSealNotHidden(ctx context.Context, src source.Source) err
 	} else if err == nil && now != l.SealFile {
 		return errors.New("the seal came while it was being looked for")
 	}
-	l.needsSeal = errors.New("a cache hides the vault's seal, which may name hidden files, links or modes; clear the cache, or run again once it has let go")
+	l.needsSeal = errors.New("a cache hides the vault's seal, which may name unlisted files, links or modes; clear the cache, or run again once it has let go")
 	return nil
 }
 
@@ -123,7 +123,7 @@ func (l *Listing) missUnread(ctx context.Context, src source.Source, unfit error
 		}
 	}
 	l.unread = true
-	l.needsSeal = fmt.Errorf("%w. It may name hidden files, links or modes, so have it served whole", unfit)
+	l.needsSeal = fmt.Errorf("%w. It may name unlisted files, links or modes, so have it served whole", unfit)
 	return nil
 }
 
@@ -151,7 +151,7 @@ func (l *Listing) checkSealGone(ctx context.Context, r sealReader, lastTry bool)
 	}
 	lost := "links and modes"
 	if hidden := last.Hidden(); len(hidden) > 0 {
-		lost = fmt.Sprintf("hidden files, such as %q", hidden[0])
+		lost = fmt.Sprintf("unlisted files, such as %q", hidden[0])
 	}
 	if lastTry && r.terms.SkipUnfitSeal { // not at once: a refusal that passes should take nothing away
 		l.Warnings = append(l.Warnings, "the seal cannot be read, so the copy loses its "+lost)

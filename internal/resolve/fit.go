@@ -91,7 +91,7 @@ func (l *Listing) weighUnfit(ctx context.Context, src source.Source, t Terms, tr
 	case trailer.CheckChunks(t.ChunkSize) != nil && unhashed:
 		l.needsSeal = fmt.Errorf("%w. Without the seal, a file that has changed and kept its ETag would go unnoticed", trailer.CheckChunks(t.ChunkSize))
 	case !l.single() && !errors.Is(unfit, seal.ErrChunkSize):
-		l.needsSeal = fmt.Errorf("%w, unless a cache hides a newer one. Without it the copy could be of half an upload, or lose its hidden files, links, empty folders or modes", unfit)
+		l.needsSeal = fmt.Errorf("%w, unless a cache hides a newer one. Without it the copy could be of half an upload, or lose its unlisted files, links, empty folders or modes", unfit)
 	}
 	return nil
 }
@@ -136,7 +136,7 @@ func (l *Listing) fitListed(ctx context.Context, listed Listing, trailer *seal.T
 		return unfit, err
 	}
 	if err := listed.Seal.AddHidden(hidden, t.Checksums, t.ChunkSize); err != nil {
-		return fmt.Errorf("the seal lacks the hidden files in --checksums, and %w; run 'mete seal' again with --from", err), nil
+		return fmt.Errorf("the seal lacks the unlisted files in --checksums, and %w; run 'mete seal' again with --from", err), nil
 	}
 	l.Seal, l.partlySealed = listed.Seal, true
 	return nil, nil

@@ -70,7 +70,7 @@ func (v *View) writeSummary(out io.Writer) {
 	fmt.Fprintf(out, "%s\t%s\nNodes\t%s\n", label, headline, v.Nodes.text())
 	v.writeCost(out)
 	fmt.Fprintln(out)
-	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size-v.Followers, j.Liars)
+	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, cmp.Or(v.seats, v.Size-v.Followers), j.Liars)
 	if !v.Agreed {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
 	}
@@ -78,7 +78,7 @@ func (v *View) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "Warning\t%s\n", v.Doubt)
 	}
 	if v.OtherProtocols > 0 {
-		fmt.Fprintf(out, "Protocol\t%s, but it differs on %d of %d peers; run one release on all of them\n", v.Protocol, v.OtherProtocols, v.Size)
+		fmt.Fprintf(out, "Protocol\t%s, but it differs on %d of %d peers; run the same mete on all of them\n", v.Protocol, v.OtherProtocols, v.Size)
 	}
 	fmt.Fprintf(out, "Held\t%s; %s\n", percent(v.Part), v.census())
 	if v.Digest != "" {
