@@ -12,24 +12,29 @@ import (
 // from its rates so far, whether its link, its disk or its way to the vault sets those. One that would be late hands
 // batches of reads to any neighbour that says an earlier time. That neighbour reads them on its own credit, or refuses.
 // It may hand reads on in turn, so the work spreads until all are in time, or equally late.
+//
+// Reads move only away from a member that is known to be slower or more loaded than the others (surplus). A move is a transfer, and
+// costs nothing. Whatever could pay for a piece twice, here or in a repeated request, must first pass WorthPayingTwice.
 
 const batchBytes = 32 << 20
 
 // A favour is a batch of reads that a neighbour has been handed.
 type favour struct {
-	peer   int
-	pieces []int         // that nobody has offered yet
-	asked  *link         // on which the answer is awaited, until it has come
-	until  time.Duration // when they are taken back
+	link     *link
+	pieces   []int // that nobody has offered yet
+	accepted bool
+	until    time.Duration // when they are overdue
 }
 
 // delegate follows up the batches that are out, and hands out more.
 func (s *Swarm) delegate(elapsed time.Duration) {
 	r, horizon, due := &s.reading, s.horizon(), s.due(0)
 	s.reviewFavours()
-	// Busy disks stall by turns. A member that keeps up with the fastest is then no later than its neighbours, whatever they last said.
-	diskSetsPace := s.uplink.writing > diskQueue/4 && 2*s.view.Progress().Held > s.Furthest()
-	if r.late += elapsed; due <= horizon || diskSetsPace || s.speeds.top == 0 || s.job.Rule.Signed() {
+	surplus, slow := 0, false
+	if due > horizon && s.speeds.top > 0 && !s.job.Rule.Signed() {
+		surplus, slow = s.surplus()
+	}
+	if r.late += elapsed; surplus <= 0 {
 		r.late = 0
 	}
 	if r.late < 3*briskBeat/2+max(s.patience-usualPatience, 0) {
@@ -40,12 +45,12 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 	slices.SortStableFunc(helpers, func(a, b *link) int { return cmp.Compare(a.due, b.due) })
 	for _, l := range helpers {
 		excess := int(float64(work) * (1 - max(horizon, l.due).Seconds()/due.Seconds()))
-		if excess <= 0 {
+		if excess <= 0 || surplus <= 0 {
 			return
 		}
-		count := min(excess/4+1, s.view.Pieces()/s.job.Peers/8+1, max(batchBytes/size, 1), wire.MaxWant)
+		count := min(excess/4+1, surplus, s.view.Pieces()/s.job.Peers/8+1, max(batchBytes/size, 1), wire.MaxWant)
 		pieces := s.advice.Shed(count)
-		if len(pieces) == 0 && s.overdue(due) {
+		if len(pieces) == 0 && slow && s.WorthPayingTwice(min(r.late, due)/2) {
 			if pieces = s.advice.ShedBegun(count); len(pieces) == 0 {
 				pieces = s.giveUpUnsent(count)
 			}
@@ -54,26 +59,48 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 			return
 		}
 		s.send(l, &wire.Delegate{Pieces: slices.Clone(pieces), Due: int(due.Milliseconds())})
-		r.favours = append(r.favours, favour{peer: l.peer, pieces: pieces, asked: l, until: s.now + s.Allowing(stuckAfter)})
-		s.contacts[l.peer].delegated = s.now + briskBeat
+		r.favours = append(r.favours, favour{link: l, pieces: pieces, until: s.now + s.Allowing(stuckAfter)})
+		s.contacts[l.peer].delegated, surplus = s.now+briskBeat, surplus-len(pieces)
 		due, work = due*time.Duration(max(work-len(pieces), 1))/time.Duration(work), max(work-len(pieces), 1)
 	}
 }
 
-// WorthPayingTwice reports whether to give up waiting for a piece that has been paid for. Once the wait has lasted as long as the
-// rest of the job will, that piece is likely to be the last. The rest is timed at the pace that the fleet has really kept, so
-// whatever slows everybody down stretches both sides alike. No wait is longer than the patience.
-func (s *Swarm) WorthPayingTwice(waited time.Duration) bool {
-	p, size := s.view.Progress(), s.job.Layout.Bytes()/int64(max(s.view.Pieces(), 1))
-	gained := p.FromPeers + p.FromVault + int64(s.Furthest()-p.Held)*size
-	rest := seconds(float64(int64(max(s.view.Pieces()-s.Furthest()-1, 0))*size), float64(gained)/max(s.now, 1).Seconds())
-	return waited > min(rest+max(s.patience-usualPatience, 0), s.patience)
+// surplus is how many reads this member may hand on, and whether it is known to be much slower than others. Being late shows
+// neither, since in a fleet that is short of processors or disks everybody is late. A link that has reached a limit at under half a
+// neighbour's does. Otherwise the member keeps an even part, less twice what it has fallen behind the average member.
+func (s *Swarm) surplus() (pieces int, slow bool) {
+	if (s.flow.Full() || s.flow.Narrow()) && 2*s.flow.Uplink() < s.speeds.top {
+		return s.view.Pieces(), true
+	}
+	p, members := s.view.Progress(), 0.0
+	for peer := range s.job.Peers {
+		if !s.advice.Suspect(peer) {
+			members++
+		}
+	}
+	// No node can gain more than all the members have read, so the average member has read at least its part of that.
+	read, average := float64(p.FromVault), s.gained()/members
+	even := float64(p.FromVault+p.FromPeers+s.job.Layout.Bytes()-p.HeldBytes) / members
+	kept := even*33/32 + s.bytesIn(1) - 2*max(average-read, 0)
+	return s.advice.Unread() - int((kept-read)/s.bytesIn(1)), slower(read+s.bytesIn(1), average)
 }
 
-// overdue reports whether this member is so late that pieces which it has paid for are worth reading again.
-// Only near the end do they hold anybody up. Before that, a stalled disk or link has time to recover.
-func (s *Swarm) overdue(due time.Duration) bool {
-	return due > 2*s.horizon()+settleIn/2 && s.reading.late > settleIn && 4*s.Furthest() > 3*s.view.Pieces()
+// gained is the bytes by which the furthest node is ahead of where this one began.
+func (s *Swarm) gained() float64 {
+	p := s.view.Progress()
+	return float64(p.FromPeers+p.FromVault) + s.bytesIn(s.Furthest()-p.Held)
+}
+
+func (s *Swarm) bytesIn(pieces int) float64 {
+	return float64(pieces) * float64(s.job.Layout.Bytes()) / float64(max(s.view.Pieces(), 1))
+}
+
+// WorthPayingTwice reports whether to give up waiting for a piece that may have been paid for. Once the wait has lasted as long as
+// the rest of the job will, that piece is likely to be the last. The rest is timed at the pace that the fleet has really kept, so
+// whatever slows everybody down stretches both sides alike. No wait is longer than the patience.
+func (s *Swarm) WorthPayingTwice(waited time.Duration) bool {
+	rest := seconds(s.bytesIn(max(s.view.Pieces()-s.Furthest()-1, 0)), s.gained()/max(s.now, 1).Seconds())
+	return waited > min(rest+max(s.patience-usualPatience, 0), s.patience)
 }
 
 // giveUpUnsent returns some pieces that have not left this member, and leaves them for another to read and send.
@@ -93,7 +120,8 @@ func (s *Swarm) mayHelp(l *link) bool {
 		(!s.job.Declaration.Byzantine || c.out != nil && s.reliable(c.out) && c.given > 0)
 }
 
-// reviewFavours takes back the reads that have not shown up in time, and asks no more of that neighbour for a while.
+// reviewFavours takes back the reads that a neighbour may have dropped, and asks no more of it for a while. An honest neighbour
+// that is still linked has not dropped them: if it is late, it hands them on as it would its own.
 func (s *Swarm) reviewFavours() {
 	r := &s.reading
 	for n := range r.favours {
@@ -101,7 +129,8 @@ func (s *Swarm) reviewFavours() {
 		f.pieces = slices.DeleteFunc(f.pieces, func(i int) bool {
 			return s.view.Held().Has(i) && !s.pulls.fresh.Has(i) || slices.ContainsFunc(s.links, func(l *link) bool { return l.have.Has(i) })
 		})
-		if len(f.pieces) > 0 && (s.now > f.until || f.asked != nil && f.asked.closed || s.advice.Suspect(f.peer)) {
+		overdue := (f.link.closed || s.job.Declaration.Byzantine) && s.WorthPayingTwice(s.now-f.until)
+		if len(f.pieces) > 0 && (overdue || f.link.closed && !f.accepted || s.advice.Suspect(f.link.peer)) {
 			s.reclaim(f, lease)
 		}
 	}
@@ -109,7 +138,7 @@ func (s *Swarm) reviewFavours() {
 }
 
 func (s *Swarm) reclaim(f *favour, rest time.Duration) {
-	c := &s.contacts[f.peer]
+	c := &s.contacts[f.link.peer]
 	c.delegated = max(c.delegated, s.now+rest)
 	s.advice.Reclaim(f.pieces)
 	for _, i := range f.pieces {
@@ -129,6 +158,10 @@ func (s *Swarm) onDelegate(l *link, m *wire.Delegate) bool {
 	case s.priceWith(len(m.Pieces)) > time.Duration(m.Due)*time.Millisecond || !s.advice.Adopt(m.Pieces):
 		s.send(l, &wire.Delegate{Pieces: m.Pieces, Answer: wire.Refused})
 	default:
+		for n := range s.reading.favours { // pieces that have come back are no longer a helper's
+			f := &s.reading.favours[n]
+			f.pieces = slices.DeleteFunc(f.pieces, func(i int) bool { return slices.Contains(m.Pieces, i) })
+		}
 		s.send(l, &wire.Delegate{Pieces: m.Pieces, Answer: wire.Accepted})
 	}
 	return true
@@ -137,11 +170,11 @@ func (s *Swarm) onDelegate(l *link, m *wire.Delegate) bool {
 func (s *Swarm) onReply(l *link, m *wire.Delegate) {
 	for n := range s.reading.favours {
 		switch f := &s.reading.favours[n]; {
-		case f.asked != l || len(f.pieces) == 0 || !slices.Contains(m.Pieces, f.pieces[0]):
+		case f.link != l || f.accepted || len(f.pieces) == 0 || !slices.Contains(m.Pieces, f.pieces[0]):
 		case m.Answer == wire.Refused:
 			s.reclaim(f, 2*briskBeat)
 		default:
-			f.asked, f.until = nil, s.now+s.horizon()+min(l.due, s.horizon())/2+s.Allowing(s.Hasten(sluggish))+2*l.echo
+			f.accepted, f.until = true, s.now+s.horizon()+min(l.due, s.horizon())/2+s.Allowing(s.Hasten(sluggish))+2*l.echo
 		}
 	}
 }
