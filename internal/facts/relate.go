@@ -167,3 +167,40 @@ func (j *Judge) Overruled(file int, f Fact, others []Fact) bool {
 			j.weigh(file, other, j.gather(file, []Fact{other}), nil).Standing == Settled)
 	})
 }
+
+// Overtaken returns a function that reports whether one of a file's facts may be about bytes that the vault has replaced under the same version.
+//
+// An unfinished job's seal shows that, if it has other bytes in some range than an earlier job had. A job with neither a seal nor a hash would
+// blend the two, so it takes nothing of the earlier job's. If that had a seal too, nothing says which the vault has now, and it takes neither.
+func (j *Judge) Overtaken(file int, facts []Fact) func(Fact) bool {
+	type extent struct {
+		off, len int64
+		hasher   job.Hasher
+	}
+	var sealed map[extent][]Fact
+	counts := func(f Fact) bool { return j.Same(file, f) && !j.void(f) }
+	for _, f := range facts {
+		if f.Why.Kind == Sealed && !f.Why.Final && j.seal == 0 && !Proves(j.job.Files[file].Checksum) && counts(f) {
+			if sealed == nil {
+				sealed = map[extent][]Fact{}
+			}
+			sealed[extent{f.Off, f.Len, f.Hasher}] = append(sealed[extent{f.Off, f.Len, f.Hasher}], f)
+		}
+	}
+	var jobs, seals []ID
+	for _, f := range facts {
+		for _, later := range sealed[extent{f.Off, f.Len, f.Hasher}] {
+			if later.Hash == f.Hash || later.Why.Seal == f.Why.Seal || !counts(f) {
+				continue
+			} else if !slices.Contains(jobs, f.Why.Job) {
+				jobs = append(jobs, f.Why.Job)
+			}
+			if f.Why.Kind == Sealed && !slices.Contains(seals, later.Why.Seal) {
+				seals = append(seals, later.Why.Seal)
+			}
+		}
+	}
+	return func(f Fact) bool {
+		return jobs != nil && (f.Why.Final || slices.Contains(jobs, f.Why.Job) || slices.Contains(seals, f.Why.Seal))
+	}
+}

@@ -1,6 +1,7 @@
 package fleettest
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -271,4 +272,27 @@ func TestNoSequenceOfRunsBelievesADamagedRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The vault keeps a file's ETag, and only the seals show that its bytes have changed.
+func TestAJobWithNoSealBlendsNoTwoSealedReleasesOfOneETag(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if data, err := os.ReadFile(filepath.Join(f.Dir, DataName)); err == nil && strings.HasSuffix(r.URL.Path, DataName) {
+				w.Header().Set("ETag", `"kept"`)
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		f.Vault.Put("", Chunks(400, "first"))
+		p.Get(proofFlags(f, vaultsSeal)...)
+		f.Peers.AwaitDone()
+		f.Vault.Put("", Chunks(400, "other"))
+		p.Get(append(proofFlags(f, vaultsSeal), "--max-reads", "250")...).Await(`"event":"waiting"`)
+		p.Stop()
+		p.Get()
+		f.Peers.AwaitDone()
+	})
 }

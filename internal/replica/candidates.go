@@ -82,8 +82,8 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 			foreign = append(foreign, restated)
 		}
 	}
-	superseded := h.superseded(file, all)
-	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) }
+	superseded, overtaken := h.superseded(file, all), h.known.judge.Overtaken(file, all)
+	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) }
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
 	all = slices.Concat(foreign, own)
 	slices.SortStableFunc(all, func(f, g facts.Fact) int { return cmp.Compare(f.Why.At, g.Why.At) }) // the records of one write are in no order
