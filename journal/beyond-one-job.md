@@ -66,7 +66,7 @@ A real sync of minutes would gain nothing, while every small `get`, and every re
 
 ## Fewer rules
 
-We looked for rules that would replace those for [a new seal or roster](../docs/design/leaving.md#a-new-seal-or-roster), and built neither of these.
+We looked for rules that would replace those for [a new seal or roster](partners.md#the-rules-in-detail), and built neither of these.
 
 - **Partners' calls name the version, and not the job.** A finished member on the old roster would then hear the rest finish, which would mend most of
   [slow-roster-holds-member](bugs/slow-roster-holds-member.md) and replace its ten minutes. But two datasets can agree in all that a listing shows, and a false word would strand a peer.

@@ -140,7 +140,7 @@ With `--skip-unfit-seal` or `--skip-denied-links`, a server that hangs up on a n
 
 **The bill.**
 
-- `--max-reads` holds across a late seal, and across a new seed, roster or flag in mid-sync (late-seal-resets-ceiling). [reuse.md](../docs/design/reuse.md#what-one-count-of-reads-covers) says where a count ends.
+- `--max-reads` holds across a late seal, and across a new seed, roster or flag in mid-sync (late-seal-resets-ceiling). [reuse.md](facts.md#the-rules-in-detail) says where a count ends.
 - A seal whose ETag is only mtime and size has its trailer read at each start, and by idle agents at most hourly (new-seal-goes-unread).
   A rerun of a finished job does so even at its `--max-reads`, unless you add `--trust-mtime` (rerun-passes-max-reads, rerun-at-ceiling-fails).
 - Under the checksum rule a quorum is more votes than there are liars. So in a large fleet a wrong checksum costs more reads before it is blamed, and `mete plan` prints a higher ceiling (known-readers-beat-checksum).
@@ -165,7 +165,7 @@ With `--skip-unfit-seal` or `--skip-denied-links`, a server that hangs up on a n
 - Where nginx redirects a hidden marker to a signed URL, each look takes one more HEAD. The agent needs `--trust-cache` if the signature is in the path, or is good for one request (signed-redirect-hides-marker, canonical-trusts-kept-redirect).
 - A look now has steps of several requests. If a later one gets 429 or 503, it is repeated for a minute. A throttle that allows no burst, and refuses in another way, can stop a sync (throttled-look-never-ends).
 
-**When `get` exits.** [leaving.md](../docs/design/leaving.md) has the rules.
+**When `get` exits.** [leaving.md](../docs/design/protocol.md#leaving) has the rules.
 
 - Without `--linger`, a peer that is run again alone exits after half a minute. A fleet waits ten minutes for a member that finished and left early, or for good if that was killed before it gave notice (old-farewells-strand-peer, early-leaver-holds-fleet).
 - A `get` that is done may take 3 s longer to exit, at a signal or at the end of its `--linger`, while it tells the others (stopped-peer-holds-fleet). One that is started in that time waits for it (notice-refuses-restart).

@@ -3,7 +3,7 @@
 **The problem.** A seal found old bytes only as whole pieces in their old alignment. With 1% inserted in a file of 500 MB, three peers bought 49,862 chunks where 514 were new.
 Scattered pages cost 35,624 for 1,110. Every peer read the whole listing each night, and the fleet read the whole table. A sparse file was bought and stored at its full length.
 
-[The design](../docs/design/changes.md) keeps pieces, jobs and the budget as they were, and adds only hints.
+[The design](../docs/design/sources.md#changes-between-versions) keeps pieces, jobs and the budget as they were, and adds only hints.
 
 ## Figures
 
@@ -99,3 +99,56 @@ Blocks also divide chunks, so an edit in place costs exactly the chunks that it 
 - No night was run at 40 GB, or with a million files. Only their sealing and patching were.
 - A reader could take the runs that have not moved from the staged twin, and count that read towards the last pass. Today the reader of a piece reads its old bytes up to three times: to draft it, to compare it with the twin, and to encode it.
   That, and pieces of 1 MB, are what is left between the scattered night and its floor.
+
+## The rules in detail
+
+### What a peer does
+
+A piece that runs cover wholly is built by every peer for itself. Any other piece has one reader, as
+always. That peer copies the runs, buys the gaps side by side, with a request for each, and sends the piece to the others
+as a [delta](../docs/design/scheduling.md#deltas). The runs tell it where to look in its old file, so it need not search that.
+
+The **history** has one change for each of the last 32 releases, the newest first. A peer that has
+missed some nights reads that many changes and joins their runs. If the history does not know the peer's
+copy, as when that was made without a seal, the peer tries the newest change.
+
+Each peer reads the history for itself, and counts that against `--max-reads`. The first quarter of a chunk comes with the trailer. A peer goes
+without the runs if the fleet would pay for them more than half of what they spare, or if they would take over
+a sixteenth of its `--max-reads`. The publisher leaves out the table's patch where `--peers` peers would pay more for it than
+for half of the table, which the fleet reads only once.
+
+### What the publisher does
+
+The publisher needs none of the old bytes. It keeps **fingerprints** of each release in the seal, in a section
+that no peer reads. They are a short hash of each block of a file, and an *anchor* for every four blocks. An anchor is 64 bytes
+that the content chooses, so it can be found again wherever it has moved. While it hashes a new file,
+the publisher first tries each block where it was. Only where that fails does it look for anchors, and follow each match both ways.
+
+| Size of the release | Block, with chunks of 10,000 bytes | Fingerprints |
+|---|--:|--:|
+| Up to 10 GB | 2,500 bytes | 0.24% of the data |
+| 21 to 160 GB | 10,000 bytes | 0.06% |
+| 3 TB | 320,000 bytes | 56 MB |
+
+An edit in place costs the chunks that it touches, until blocks outgrow chunks. An insertion or a removal
+can cost one block more at each end. The comments in `internal/runs` and `internal/seal/history.go` give the formats.
+
+### Holes
+
+On Linux, a file gets a hole for each piece of zeros, and mete reserves room only for the other pieces. The last pass
+reads a hole like any other bytes. A piece that was wrongly said to be zeros has its room checked before it is bought.
+A program that later writes into a hole needs room for that, as with any sparse file.
+
+### Limits of the hints
+
+- The first seal that has fingerprints has no runs, so the gain begins with the release after it. `mete seal --reuse` does not read
+  a file only for its fingerprints, so a file that an older seal covers gains from its second change on.
+- A file of four blocks or fewer has no runs. Zeros are found only in whole pieces, in files of more than one piece.
+- Under the direct rule a peer uses neither runs nor zeros, since it must read every byte itself.
+- A compressed or encrypted file that changes throughout has no runs, and costs what it would without them.
+- Each gap takes a request. If a third of a file's chunks change at random, the night costs a third of the chunks, but far more requests and a little more time than a whole read.
+- A history has the names, sizes and hashes of files that changed in those 32 releases, even if they have since been removed or their release forgotten. It has none of their bytes. To drop it from a seal, remove the last seal first.
+- Runs lead only forwards, and only from the copy in use. After a rollback to a release that a node does not keep, it finds only whole pieces that have kept their alignment.
+- A peer that is further behind than the reader of a piece may be sent that piece whole.
+- A peer that must fetch a seal whole, because its server has no ETags or ranges, fetches the fingerprints too. Give such peers the seal as a file, or seal without `--reuse`.
+- A repository stores each large file as one object, so `mete publish` still uploads all of a file that has changed.

@@ -19,3 +19,16 @@
 | `--include dir/` | No file | All in the folder, as `--exclude dir/` means in both |
 | `[!a]` | `!` or `a` | Anything but `a`, as in a shell |
 | `--include 'a**'` | Fewer files (26 for 40); it seems not to enter folders that do not match themselves | Matches at any depth |
+
+## The rules in detail
+
+- Under a seal for the whole release, the fleet reads its whole table, and only the selected files.
+- Narrowing a selection never drops a file that mete did not put there. A selection of no file is
+  refused.
+- A change outside the selection costs an agent no reads. If the release is sealed again, the agent
+  reads the new seal, and `current` stays where it is.
+- Unless a seal lies beside the data, a file that is not selected may keep changing, or have a name
+  that mete would refuse. So may a folder that has only such files.
+- On a web server or a path with no such seal, mete does not list the folders that are excluded, or
+  that no `--include` can reach. For that saving, start each `--include` with `/FOLDER/`. It does list
+  the marker's folder, and any in which a line of `--checksums` may name a link to a selected file.

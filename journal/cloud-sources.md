@@ -48,3 +48,22 @@ counts against its rate limits. Azure and the Hub are listed as one page, so an 
 ## A fault that no test server showed
 These backends cloned `http.DefaultTransport`, and then turned HTTP/2 off. The clone's TLS handshake still offered it. A server that accepted the offer was sent HTTP/1.1, and every request failed.
 So any HTTPS endpoint that speaks HTTP/2 could not be used. It was found by a probe of something else, and the offer is now withdrawn (`TestAServerThatPrefersHTTP2IsNotOfferedIt`).
+
+## The rules in detail
+
+| URL | `--credentials FILE` holds | A file's version | Checked against |
+|---|---|---|---|
+| `gs://` | Google's JSON, as `GOOGLE_APPLICATION_CREDENTIALS` does | Its generation | Its MD5, or its CRC-32C if it is composite or has over 8 MiB |
+| `az://` | A connection string | Its ETag | A block blob's `Content-MD5`, if it has one |
+| `hf://` | A token | The Hub's hash of it | Its SHA-256 in LFS or Xet, and otherwise Git's SHA-1 |
+
+If a request is denied and the file that the credentials came from has changed, mete reads that file again. If Google
+refuses a token, mete tries a new one. If Azure refuses a request for its date, mete goes by Azure's clock.
+An AWS session that has expired is waited for only if its keys come from a file, a role or a program, which can give new ones.
+
+On Google and Azure a read that meets another version stops the sync. Every upload there is a new version,
+so peers that read different buckets need a [seal](../docs/sources.md#seals). A later sync still keeps a file
+to which Google gives the same MD5 again. Azure's `Content-MD5` is only the uploader's word, so it cannot serve for that.
+
+On Google, `--requester-pays` bills `GOOGLE_CLOUD_PROJECT`. `STORAGE_EMULATOR_HOST` names another
+server, which is sent no credentials but those of `--credentials`.

@@ -43,7 +43,7 @@ last two were built, so the objections to the others are reasoned, not measured.
 inotify does not say who wrote. But with that flag it ignores what is done through a name that has been removed.
 So the store opens a large file through a hard link, and removes the link at once. Every event on the file is then
 somebody else's. Where this fails, mete's own writes trip the wire, and the file is read again at the end: slower,
-and still right. [docs/design/verification.md](../docs/design/verification.md#what-it-does-not-notice) lists what remains.
+and still right. [docs/design/verification.md](../docs/design/storage.md#what-the-last-pass-does-not-notice) lists what remains.
 
 The wires must be looked at *before* the core hears of the last piece. After that it says farewell, and the peers
 that could repair the copy may leave.

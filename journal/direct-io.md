@@ -78,3 +78,32 @@ On ext4 and XFS none of the copy is left in the page cache, where 268 MB was. NF
   swamped machine. Three peers in one process, in their first 10 s, took 310 MiB each. About 250 bytes a piece do grow with the data, and so does the first tick.
 - **Memory with pieces of 8 MiB.** The slots took three peers to peaks of 225 to 278 MiB, against a bound of 256. Three slots in place of five, and framing
   unfinished reads one at a time, gave 190 to 256. With the heap's limit also counting what is mapped, 196 to 238 (six runs each). The figures above are from before that.
+
+## The rules in detail
+
+### How pieces are written
+
+| Where | How |
+|---|---|
+| ext4 or XFS, for files of 4 MiB or more, in a job of over 256 MiB with pieces of 256 KiB to 12 MiB | Direct I/O, through up to 80 MiB of buffers from which recent pieces are also served. The page cache is not used |
+| Anywhere else, or if the disk refuses direct I/O | Through the page cache. mete evicts all but the last 256 MiB that it has synced or served |
+
+A piece from a neighbour is decrypted straight into the buffer from which the disk takes it. mete
+uses more of the buffers only while neighbours are waiting for the pieces in them, or ask for pieces
+that have left them. A peer whose disk is its bottleneck asks first for the pieces that its
+neighbours offered last, since those are still in memory.
+
+### Tripwires
+
+Before the pass reads a file, it lays a **tripwire** on it, which detects writes by other programs.
+If one trips, mete reads that file again, warns of any wrong piece and fetches it from peers. It
+checks the tripwires before it publishes the copy, and once more before it reports `done`.
+
+| File | Tripwire | The pass may read it |
+|---|---|---|
+| 4 MiB or more, on a local disk under Linux | An inotify watch that mete's own writes bypass | While it is still arriving |
+| Any other | Its inode, size and times | Once it is whole |
+
+No watch is available on macOS, on network and FUSE disks, or when the user has run out of inotify
+instances or watches. `lsof` shows a watched file as `N.alias.tmp (deleted)`, which is the second
+name through which mete writes it.

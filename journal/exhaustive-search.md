@@ -79,7 +79,7 @@ until the search let second reads be spoilt too. That was added after a try with
 The standstill showed only in a fleet that the default run skipped; a smaller one with the same twists is now in it.
 
 **Found, and not mended.** Under the checksum rule a spoilt read exposes the honest peers that had vouched for that piece. They are then debtors, so
-with f others gone its reader waits, and says so. No wrong byte is called complete. [checksums.md](../docs/design/checksums.md) states it.
+with f others gone its reader waits, and says so. No wrong byte is called complete. [checksums.md](../docs/design/sources.md#vaults-without-a-seal) states it.
 Reading again whatever exposed somebody would mend it, and would let each liar cost two reads. And a power cut can lose the record of a report or an exposure,
 which gives that liar one more read.
 

@@ -89,3 +89,118 @@ So `replica`, `depot`, `store` and `facts` have about 17,000 lines, where the fi
 `TestUnchangedFilesCostNothing/crash` failed once, under the race detector on a busy machine. One peer reused every unchanged byte, but hashed a file of 300 kB again.
 That costs time, and no read or wrong byte. It did not recur in 176 runs. In 120 of those, logging showed no piece with a new root, no stamp that had moved and no record that was
 too young to trust. The disk's coarse clock lagged by at most 5 ms, against the 20 ms that `intact` allows. A false alarm of the last pass's tripwire has not been ruled out.
+
+## The rules in detail
+
+### The journal of a job
+
+A job's journal only remembers verdicts, and says for which terms they were given: the job, the member, the vault's host, the flags that bear on trust, and the
+weak checksums. A run on the same terms resumes from it. For any other run, one of two things happens.
+
+- If the output is a finished copy with the very same pieces, and the facts uphold them all, the new job serves it as it stands.
+- Otherwise the old job's files move to `earlier` in the state folder, and the new job takes from there what the facts allow.
+
+The files in `earlier` are deleted when a later job publishes. Until then mete removes only those that the current job does not use, emptiest first. It does so when it
+needs their space, or when they add up to more than two copies of the dataset. A job also takes over the count of reads and the pages of its seal's table.
+
+### Durability
+
+The log is the two files `facts` and `facts-copy`, which have the same records, so that no one bad block loses any. A fact is durable before its piece is reported as saved.
+A retraction is durable in both files by then. When a copy is published, the log is rewritten with only the facts about that copy. An agent has one log for each version, and
+facts are copied along with the bytes.
+
+Two jobs can have saved other bytes for one version, as when a seal has mended a damaged read. So the rewrite holds any facts that may
+disagree to the published bytes. It retracts those that name other bytes, and no older version's log can bring them back.
+
+If a record or a saved file cannot be read, the run stops and clears nothing. mete gives up only a block that keeps failing on a disk that otherwise works and,
+with a warning, a published file that this user may no longer read. A damaged piece is looked for in the other finished copies on the disk before it is fetched.
+
+Package `legacy` turns the records of earlier releases into facts, once.
+
+### Pieces in doubt
+
+A piece is saved before its file's checksum or seal has checked it. Until one has, the piece is **in doubt** in four cases:
+
+- It was read only once because there was a checksum or a seal, by a peer that would otherwise
+  [read twice](vault-checksums.md#the-rules-in-detail), or it may have come from such a peer. `--read-twice never` waives this.
+- Its file has failed a checksum. If the piece's own job had no checksum or seal, only a later failure counts. No failure counts against a finished copy.
+- Its file now has another hash, and so may have changed.
+- It may have been taken from another file, by this peer or another, on the strength of a hash.
+
+A complete file is checked at once, against the new job's checksum or else the earlier job's. The other pieces are treated as follows.
+
+| For that file, the new job has | It takes the pieces |
+|---|---|
+| A seal | and checks each against the seal. |
+| A checksum, and no member can be convicted, as with `--liars 0` | as settled, since the checksum will show any damage. |
+| A trusted hash, and it signs | as provisional, so that only the hash or a quorum settles them. |
+| Another kind of checksum, and it signs | not at all. |
+| No checksum | not at all, or into quarantine. |
+
+A failed checksum alone withholds nothing from a job that has a checksum, since that one will be tried before `done`. Under `--skip-weak-checksums`, the failure of a weak checksum raises no doubt.
+
+A piece is **quarantined** if its only doubt is its single read or such a guess, its earlier job had a checksum, and the
+new job signs nothing and has an ETag that is more than an mtime. The piece is neither offered nor read until the rest of the file has arrived. Then mete tries
+the earlier checksum. If that matches, the piece is settled. If not, the piece gets its second read, and
+nothing fails. The piece is also read again once the peer has gained nothing for a minute, or for
+twice `--patience` if that is longer.
+
+A hash that you gave may have been a mistake, and only you can tell. So if a file has failed your
+hash, a later run with no checksum for that file neither uses nor drops what was saved before. It
+stops until you give the right hash, or `--hash-was-wrong`, which restores the state before the mistake.
+
+### What one count of reads covers
+
+`--max-reads` and the `reads` field of `done` cover one **billing period**, which is the work on one
+version of the data.
+
+- The period begins with the first read of anything new, which may be a seal's trailer.
+- Until the peer is done, it continues through restarts and through any new seal, seed, roster or
+  flag.
+- It ends as soon as a file is changed, added or removed. A seal that was made without the vault has
+  versions of its own. When one comes, goes or changes its piece size, files are compared by name and size.
+  When you change the selection, only the files that both jobs have are compared. If there are none, the period ends.
+- After `done`, only the same job continues it, as when it repairs its copy or joins a late seal.
+  Any other job starts at zero.
+
+Each read is counted on disk before it is made. Without `--max-reads`, a sync counts up to a sixteenth
+of the peer's part ahead, so after a kill the count may be that much too high. A read of a seal that is counted
+on a full disk goes to the next job, whatever its version.
+
+If a published seal's ETag is only an mtime and a size, mete must reread its footer to see whether
+it has changed, and likewise a marker. Each such check costs one chunk. An unfinished job counts
+these checks. Between jobs they count towards neither `--max-reads` nor `reads`, because a ceiling
+on them would hide a new seal. `--seal FILE` needs none.
+
+A finished peer may read a new seal's trailer, and under the direct rule its table, whatever the
+last period spent. An unfinished peer with no reads left for a new seal waits, as it would for data.
+
+### What is read again
+
+Every run reads every file from the disk itself in [the last pass](../docs/design/storage.md#the-last-pass). A
+reused file is reported as saved only once it has passed that. A sync with little or no change therefore costs each
+peer one read of its own copy, unless an agent has [`--fresh`](../docs/agents.md#make-syncs-faster-with---fresh).
+
+What reuse saves is the slower hashing. When mete computes a file's digest, it records the file's
+inode, size, modification time and change time. While those are unchanged and the roots match, it
+takes the file's digest and its match with a checksum from the record. `--rehash` computes them
+again, as every job does on tmpfs. That matters only under the crash rule, whose roots detect
+accidents but not a crafted change.
+
+### Limits
+
+- The piece size moves in steps of a third or a half. When it changes, or when a new rule uses
+  another kind of hash, unchanged files are hashed once more.
+- An agent that runs as root on a disk without clones copies every file for its twin, unless it
+  has `--hard-links`. Any user copies a file whose mode has changed.
+- Under a seal, a new job usually transfers the seal's table, which is 32 bytes for each piece or packed file and is
+  read once by the fleet. Under the checksum and quorum rules peers still sign for unchanged pieces,
+  so that a newcomer can take them.
+- A seal with no [history](../docs/design/sources.md#changes-between-versions) finds an old piece only if it is whole and starts on a piece boundary. After an insertion
+  of any other length, the rest of the file is read again.
+- On a disk with clones, a changed file shares with its last version the blocks that stayed in
+  place. Elsewhere it is a full copy, which the job makes itself if the twin lacks the file.
+- Each unchanged file still costs a link and a few system calls, so 50,000 small files take about
+  half the processor time of their first sync.
+- A restart in mid-sync hashes what it had received, and offers each piece only after that. Its
+  progress counts those pieces from the start.

@@ -3,7 +3,7 @@
 ## The problem
 
 Every node had to be on a roster, and each change to the roster was a new job. An autoscaled fleet of
-10,000 cannot work that way. [The design page](../docs/design/followers.md) has the rules that came
+10,000 cannot work that way. [The design page](../docs/design/protocol.md#followers) has the rules that came
 of this entry. A prototype outside the simulator had shown that a few members can feed any number of
 nodes that nobody lists. It had not been run with the checkers, the checksum rule, restarts or zones
 without members.
@@ -107,3 +107,105 @@ The hostile night and seed 7014 have [since been mended](circles-of-liars.md).
 - A quiet night of 32 among 160 under the checksum rule took 1.51 floors. We did not find out why.
 - With `--fast-path hostile --followers 8`, seed 7014 ends with two finished members that never hear
   each other finish. The saboteurs flood a downlink of 2 kB a second without end.
+
+## The rules in detail
+
+### Which bytes are taken
+
+| Rule | A follower's bytes are stored if they match |
+|---|---|
+| crash | the sender's own record |
+| seal | the seal |
+| quorum | a quorum of members' claims, or the list of roots that ℓ+1 done messages endorse |
+| checksum | a claim by a member that is not known to lie, and whose turn it is to read. They stay provisional until the file's hash matches. After a mismatch a follower waits for a quorum or for the endorsed list |
+| direct | nothing. Every node reads everything |
+
+The core marks each piece that arrives from a follower, and `verify` applies this table. A follower's
+vouches, evidence, reports and word of who is alive count for nothing where nodes may lie. A member
+then asks it for no claims, and does not put off a read for its offers. Followers take no evidence
+themselves, because judging it costs a read. So where members have been convicted, followers may
+have to wait for the endorsed list.
+
+**With `--liars 0`** the members trust each other, and take each other's copies as under the crash
+rule. The fleet reads one copy. Once a follower has called, the members also sign a claim for each
+piece, and one such claim settles a follower's copy. So any key on the roster that a follower holds
+can forge that follower's copy.
+
+A follower whose view of the vault lacks a weak checksum learns it only from members, unless nobody
+lies.
+
+### Finding neighbours
+
+Only followers dial these links. A member calls an address that a follower gave only as an agent, to
+send a notification, and within [the limits on addresses](admission.md#the-rules-in-detail). Both ends of a link send
+`Hello` and then `Peers`. The callee names up to 8 followers in the caller's rack, 4 or more in its
+zone and one elsewhere, even if it has no room for the link.
+
+- A follower's **sponsors** are the members in its zone. All followers of a rack first ask the same
+  two, and so find each other. Each asks a sponsor again about twice a minute.
+- A follower keeps 8 links and accepts up to 10, in its own rack if it can. About six followers of a
+  rack also dial another rack, which they ask only for what no neighbour in their own offers.
+- A follower that trails its neighbours dials up to 8 more, unless its own downlink is full.
+- A follower that gets next to nothing asks again. After 6 s of that, or if the members do not
+  answer, it also tries `--join`, followers in other zones, and every member in turn.
+  With no roster, a node that has three links and a full downlink does neither.
+- A follower that has no link, or starves while nobody answers, makes a call each second, or four while they are
+  refused. It goes round all members, all addresses of `--join`, and the followers that its process has met in any
+  job. No failure slows that round.
+- A follower with no finished neighbour calls back the finished node whose link has broken. If it gets next to
+  nothing, it also calls back the last node that had no room.
+- Where nodes may lie, a follower replaces a link that brings nothing. While it has two such links,
+  it first calls the followers that members have named, in any rack of its zone, because liars can
+  name each other and claim any rack. A full node drops, once a second, a caller that gives nothing
+  in favour of a new one.
+- Where members may lie and the rest would take over two minutes, every other ask goes to a random
+  member of another zone. That link is kept only while it brings what the neighbours do not, or the
+  follower starves.
+
+### Zones
+
+If the roster admits followers, every zone with three members and a sixteenth of its region's is a
+[site](zones.md#the-rules-in-detail), so about one copy enters it. A member keeps at least four
+slots for followers, and deals each piece that it brings into the zone to one of them. Those pieces
+and its exports leave before any others. While they give it pieces, it needs fewer links to
+other members.
+
+A zone with no live member is fed by up to 16 of the nearest members. Each offers one stripe of the
+pieces to a few of that zone's followers. A member with under a third of the fastest speed feeds no zone.
+
+Where a region has at most 16 members, all of them also feed each zone that has only one or two, with
+the pieces that they bring into the region.
+
+Between them the members send one copy to each zone and one to each other region. With fewer than
+three members for each zone, their uplinks may not carry that. So when a follower's neighbours often
+run dry, it links to one or two followers in other zones, and fetches from them what its zone has
+lacked for a second or more. In a large zone only about eight followers do that, and only while their rate is under 85% of its best.
+
+### Stalls and leaving
+
+A stalled follower visits the members as [the backstop](../docs/design/protocol.md#finishing) does, nearest first
+and one at a time. A host has 16 slots for followers beside the members' own, and serves members
+first. The nearest members may all lie, and feed it too steadily for it to stall. So where members may lie,
+a follower that is far from done after 10 minutes, 20, 40 and so on visits at least ℓ+1 of them.
+
+A follower cannot see for itself that a seal is wrong. It fails once it has been stalled for 30 s and
+more than ℓ members have told it that they finished without a copy. Such a member stays for a minute
+so that followers can ask. But up to f members, or one if f is 0, may only have a stale cache. While no more have failed,
+the follower waits if more than ℓ others are at work, or more than f do not answer. The holder of a seat makes its own reads first.
+
+A follower has no [partners](../docs/design/protocol.md#leaving). Any finished node stays while a neighbour or visitor still
+wants pieces, and long enough for a follower's next call:
+
+| After | it stays for |
+|---|--:|
+| its job begins, unless it follows a roster or admits no followers | 3 s, or 30 s if a follower calls in that time about another job with the same URL and selection. The host may differ if there is a roster, or if `--dataset` names the data |
+| it has turned a follower away, or closed the link of one that lacks data | 1.8 s |
+| the link of such a follower has broken, with no word that it would be closed. A node with a whole copy allows each machine three such breaks | 31 s |
+| it has moved to a new seal or roster while it stayed for a follower | 30 s |
+| any node has asked for the job that it left over 15 s ago, for a new seal or roster. With a roster that ends ten minutes after the move | 30 s |
+
+Nobody waits for a follower that is away for longer, or has not started. Under
+`--faults byzantine` followers hold a node for an hour after `done` at most. Under the quorum and
+checksum rules a finished node also stays up to 30 s for ℓ+1 done messages, with which it can
+convince a follower that comes later with an old seed. A follower that is still running collects one
+more, so that it can do so after a rekey too.

@@ -2,7 +2,7 @@
 
 mete promises that a peer never reads again what it has saved. 0790001 kept that within one job. But a new version, seal, roster,
 seed or flag makes a new job, and each command had its own way of converting the last job into the next, and then deleting it.
-Whatever the conversion did not carry was lost. [reuse.md](../docs/design/reuse.md) has the rules that replaced those.
+Whatever the conversion did not carry was lost. [reuse.md](../docs/design/storage.md#facts) has the rules that replaced those.
 
 **Why they hold.** A job that gives way is only renamed, which takes no room and can lose nothing. A handover only adds, so it can be
 cut short and repeated, and is repeated at every start. Bytes keep the record under which they were accepted, so no job in between can

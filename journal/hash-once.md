@@ -21,3 +21,13 @@ Three peers, 1.5 GB from nginx, in memory, on three shared cores. Processor seco
 ## Old seals
 Both formats are read. `mete seal --reuse` keeps format 2 while it reuses any hash, since a change of format would have the publisher read everything again.
 The table's pages and markers keep SHA-256, because a hidden file's SHA-256 checksum serves as its root.
+
+## The rules in detail
+
+A file's digest is its BLAKE3, which is a tree over blocks of 1,024 bytes. A piece's *part* of that
+tree is the values of the subtrees inside the piece, and the few bytes at its edges. The parts of a
+file join to its digest without the data.
+
+A seal's entry for a whole file is its BLAKE3, as `b3sum` prints it. For any other piece it is 24
+bytes of the SHA-256 of the part, after 8 bytes of XXH3 of the data. The part depends on the piece's
+offset. The XXH3 does not, and serves only to find a piece that has moved.

@@ -78,3 +78,25 @@ Not run: AWS itself, or 800 real peers.
 - Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
 - Where parts give only the checksum rule, declaring liars in mid-sync still drops what the crash rule had saved, since a peer would have to sign it.
 - A peer whose `HEAD`s also give wrong sizes makes another job (wrong-part-sizes-split-fleet). It now [asks again](real-clouds.md#a-description-that-was-wrong) while it waits, and joins its fleet once the store answers rightly.
+
+## The rules in detail
+
+S3 has no SHA-256 of an object that was uploaded in parts. If the upload asked for it, S3 keeps one
+of each part, and reports the SHA-256 of those. That hash binds every byte, but true bytes fail it if
+they are cut wrongly. So each peer asks for the size of every part, and then trusts it.
+
+| The dataset | The rule, where peers may lie |
+|---|---|
+| Every file has hashed parts of one size, of at most 8 MiB, or fits in one part and has a SHA-256. There is a part for each peer, or the fleet has seats | seal. Each part is a piece, and the parts' hashes are the table. A new version costs only the parts that changed |
+| The parts are larger, fewer or uneven, some file has no hash, or the store gives no part's hash, as on versitygw | checksum. Files with no hash go by quorum |
+
+- `HEAD ?partNumber=N` gives a part's size and hash to any reader. `GetObjectAttributes` gives a
+  thousand at once, but takes its own permission. Either way the hashes count only if they make up
+  the object's, so peers come to the same job whatever they are allowed.
+- A part is no whole number of chunks. The chunk at its end is billed with both parts, and is
+  reported as saved once both are.
+- A peer that reads the object from a web URL, or from a replica with no hashes, has another job and
+  reports a `mismatch`. A seal, `--checksums` or `--sha256` takes precedence over the parts.
+  Under `--faults crash`, `--rule quorum` or `--skip-weak-checksums` they are not asked for.
+- `--rule seal` asks for the parts' hashes even under `--faults crash`. But the hashes of a tree's
+  small files, which were uploaded whole, are then never requested, so for such a tree it is refused.

@@ -33,3 +33,21 @@ now overlap by the vault's latency as it is under load, not at its best; and up 
 More than that is left to set the pace, since treating a third of the fleet as silent would multiply the bill by five.
 
 The cost is k bytes four times a second for each peer. It is the first thing that grows with the fleet; see [scaling.md](scaling.md).
+
+## The rules in detail
+
+A peer reads a piece on credit when too few readers are ahead of it, not counting **suspects**. A
+peer is suspect if nobody has heard from it for `--patience`, if it has far less to show than the
+typical peer, or if it is exposed. The patience stretches with the measured round trips, and a peer
+that has never been heard from is not suspect while the fleet is still starting. A member whose
+port refuses calls is [suspected sooner](takeover-and-alarms.md#the-rules-in-detail), and a slow one
+[hands reads to its neighbours](slow-members.md#the-rules-for-uneven-fleets-that-grew-from-this).
+
+A peer that suspects far more than f others is probably cut off, and spends no credit. A peer that
+receives nothing and has nothing to read presumes that 1, 3, 7 and so on more readers have failed,
+one patience apart. It does so sooner near the end of a job, or if peers may lie and its neighbours
+are alive but have nothing to give. A neighbour's offer postpones a read for about as long as the
+read would take.
+
+Under the checksum rule a peer takes a piece on the claim of the reader whose turn it is. After a
+lie the fleet makes [**passes**](../docs/design/scheduling.md#finding-a-forgery), and in each pass one more reader reads and signs every piece.

@@ -30,3 +30,23 @@ job had and the index lacks, and stops if that is denied.
 **Found with real servers.** Apache 2.4 gives no `Content-Length` in its answer to `HEAD` for an
 empty file. That is now confirmed with a `GET`, which costs no chunk. The shared suite runs against
 nginx, Apache and Caddy, and `FuzzIndex` covers the parser.
+
+## The rules in detail
+
+- The permission bits of files and folders are carried. The top folder's only limit who may look
+  into the copy.
+- Files get [the times that the vault gives](source-times.md#the-rules-in-detail).
+- Symbolic links are recreated as they are, even if they are absolute or leave the tree.
+  `mete seal --copy-unsafe-links` seals what such links lead to instead, including any hidden files
+  there. If the vault at its URL serves files behind one, `mete seal --from` refuses until you give
+  that flag or `--keep-unsafe-links`.
+- An HTML page counts as a listing only if the server made it, it is whole, and it is titled
+  `Index of` that folder. Any other page, such as an `index.html`, stops the sync.
+- Apache's index leaves out whatever it denies, and nginx's whatever it cannot look up. A first sync
+  cannot see that. A later one stops rather than drop such files from the copy, and so does
+  `mete seal` if its last seal had them. `mete seal --skip-denied-links` leaves them out, and peers accept that
+  from any later seal too, as long as each was made with the one before it at `--out` or `--reuse`.
+- Caddy lists at most 10,000 entries of a folder, so mete refuses a listing of about that many. It
+  cannot notice any other `file_limit`.
+- Caddy's listing, like an HTML index, takes two `HEAD`s for every file.
+- MinIO does not list `a/b` while an object `a` exists.

@@ -1,6 +1,6 @@
 # Several connections for one link
 
-*This stands. [The design](../docs/design/links.md#lanes) has the rules.* Runs are the outside checks', on 7 or 14 cores of a busy machine, with BBR. Each figure is one run, and under a tenth means little.
+*This stands. [The design](lanes.md#the-rules-in-detail) has the rules.* Runs are the outside checks', on 7 or 14 cores of a busy machine, with BBR. Each figure is one run, and under a tenth means little.
 
 ## The options
 
@@ -35,3 +35,22 @@ With twelve peers the scheduler was 14%, as a reader woke for every packet or tw
 In four pairs of runs, core-seconds per GB went 4.75 to 4.54, 4.48 to 4.63, 4.82 to 4.36 and 4.70 to 4.70. That is 3% on average, and within the noise.
 
 Workers beside the reader were not timed alone here. The prototype gained 15 to 25% by them with two peers.
+
+## The rules in detail
+
+A cloud caps each connection, loss slows one on a long path, and one core encrypts only so fast.
+Whoever dialled a link may therefore add up to seven **lanes** to it. A lane is a further TLS
+connection, with the ALPN name `mete-lane`, that carries whole pieces both ways.
+
+- The caller names the link by a secret that is exported from its TLS session, and must hold the
+  same key. A node dials at most 14 lanes and accepts as many, or fewer if pieces are long.
+  A member accepts at most half of those from followers.
+- Whichever connection is free takes the next piece. No piece overtakes an earlier message, except
+  a `Want`, `Have`, `Grant` or `Heartbeat`.
+- A lane that breaks ends its link, whose requests then go to others.
+- A node doubles the connections of its busy links once their rate is steady, and keeps the new ones
+  only if the total rises by a fifth. After each failure it waits four times as long. It does not try
+  where TCP's round trip shows a queue, or on a near link that moves under 10 MB/s.
+
+Up to 16 workers hash and write long pieces beside the connections' readers. When none is free, the
+reader does that itself, so a slow disk slows the sender.

@@ -84,4 +84,4 @@ All tests are as strict as before, or have lost their subject, but for these:
 | `TestPeersThatReadEverythingThemselvesBuyOnlyTheChange` | It became its opposite | Right, since it asserted a broken promise |
 | The simulator's uneven nights | Their limit gained twice the time of one copy on the slowest link | It asks for less, but four nights of 3,000 had a link on which one copy took most of the old limit |
 
-Reading also showed three moments in which `--fresh` can miss a write that restores the mtime. [They are documented](../docs/design/verification.md), and not closed.
+Reading also showed three moments in which `--fresh` can miss a write that restores the mtime. [They are documented](../docs/design/storage.md#the-last-pass), and not closed.

@@ -17,7 +17,7 @@ Once the job has begun [it does say so](bugs/status-hides-vault-wait.md).
 **A bit that flips alike in both reads is accepted.** Two reads that agree are all that a peer can ask of a vault with no sum. A vault whose cache always gives the flipped bit
 answers every request as does one whose file has that bit, so no number of reads can tell them apart, and the copy is what the vault serves.
 For damage that strikes each read anew, both must be hit, at the same one of a chunk's bits, and both must pass TCP's sum. A third read would add half to the bill, and do nothing against the cache.
-Any sum finds both kinds; [checksums.md](../docs/design/checksums.md#files-with-no-sum) and the README's limits say so. This is an argument, and was not run.
+Any sum finds both kinds; [checksums.md](vault-checksums.md#the-rules-in-detail) and the README's limits say so. This is an argument, and was not run.
 
 **`mete verify` refuses a sound older copy while the next sync at that path is unfinished.** It does, and says that the last sync has not finished, as it always has. That is true, and a script that runs `verify` after `get`
 would otherwise take last night's data for tonight's. An agent's versions can each be verified at any time.

@@ -4,7 +4,7 @@
 peers that had its files. Old releases were served by starting a whole job for each, which first read the version back, stopped at every sync, and could not run in a
 folder that was made under other flags.
 
-**The rule.** Any admitted node lends the entries of a seal's table that it holds. [The design page](../docs/design/loans.md) has the details.
+**The rule.** Any admitted node lends the entries of a seal's table that it holds. [The design page](../docs/design/protocol.md#loans-between-jobs) has the details.
 
 | Option | Why it was or was not taken |
 |---|---|
@@ -49,3 +49,34 @@ A later release with an insertion in a large file and 50 new small files moved 3
 - A changed large file is borrowed in whole pieces. Pieces that have only moved are not found by a delta, unless the seal says where they were.
 - Only versions under `--release` are lent once their job has ended. A plain sealed source lends from its running job alone.
 - No fleet of over 31 borrowers was tried, and that one was in memory.
+
+## The rules in detail
+
+### What is lent
+
+A borrower names its seal's table by a hash, and asks for entries of that table. An entry is one piece of a large file,
+or one small file, so it does not matter which files either side has selected. A lender answers from its running job,
+or from a release that it keeps under `--release`.
+
+- A lender holds each entry of a kept release to its recorded hash before it sends it. So it never sends a local
+  file, or what a user has written over one of the release's.
+- Only a node that has read a release's seal can name its table. A node that was admitted after that release was current may borrow it all the same.
+- A loan only reads. It takes no lock, does not count as a [hold](../docs/agents.md#hold-a-version-while-a-job-runs), and needs no read-back of the
+  release. The release's list of files is in memory from the first borrower until 30 s after the last.
+- A borrower asks only for the small files that it lacks. Large files travel in whole pieces, and not as [deltas](../docs/design/scheduling.md#deltas).
+- Loans count towards `--upload-limit` and `--download-limit`.
+
+### Whom a node calls
+
+A follower that has chosen a release or a part borrows as soon as it meets a node that chose otherwise. Any other node
+under a seal borrows once it waits, or once it has met another job and its own has brought nothing for a second.
+With no roster, a node that loans are feeding takes no seat, and reads nothing on advice.
+
+- It calls the members in its own region, the addresses of `--join`, and the followers that it has met, in a random order. It calls other
+  regions once those have brought no piece for a second, or else twice a minute. It makes at most one call a second after the first few.
+- It uses up to four lenders at once. Every five seconds it drops those that have brought no sound piece, and the slowest of four if it is far behind, or every fourth time. That time
+  doubles whenever no piece has come, so even the slowest link gets one through. A piece that does not match the seal ends its loan at once.
+- A lender serves six members and six followers at once, each six from two kept releases at most. After ten seconds and four pieces, or after two minutes, a borrower gives way to a newcomer.
+- Each answer names up to eight other borrowers of that release. They lend what they have so far, so a crowd of followers needs few copies from the members.
+
+Lying lenders can only cost time, but many of them can cost a lot. A `get` that would exit stays while it is lending, for an hour at most.

@@ -48,3 +48,93 @@ Not run: 800 agents, liars in a large fleet, or AWS itself. Nudges are tested ag
 - With no marker, each agent's listing is its own: a change costs 800 agents three listings, $0.64. Only a seal could let them share one.
 - After a long upload with no marker the fleet may wait 16 minutes.
 - The time to find a change grows with the tree, since the cost may not.
+
+## The rules in detail
+
+### Notifications
+
+An agent that sees a change notifies twelve others. The notification names the page that differs,
+and each receiver checks that page itself before it lists the tree and forwards the notification. A
+peer whose notification proves false is ignored for two minutes times the size of the fleet. An idle
+agent also calls one other agent each minute, so that one that missed the news catches up at no cost
+to the vault.
+
+An agent also notifies twelve of the followers that it has met. Where followers may lie, members
+ignore their notifications.
+
+An agent that is on no roster [introduces itself](status.md#the-rules-in-detail) to four nodes. Both ends then
+pass on the next order of `mete sync`.
+
+Before it waits for a change to settle, an agent asks eight members which job they began last, and
+asks more while a quarter of them name the job that its own listing makes. If more members than may
+lie do so, it joins at once. An agent that has yet to begin any job goes on asking while it waits, since the nodes that
+have the data may be few among many that are starting. It calls eight a second at first, and half as many after each 16 rounds.
+
+### With `--seal`
+
+An agent with `--seal` lists nothing, and watches only the seal and any `--marker`. It checks a
+local file every second. The fleet shares the polling of a URL, as in the table above.
+
+If the vault is behind the seal, the agent reports `postponed`, keeps serving its last release, and
+polls the missing files with `HEAD`. Old files of the *same* size cannot be recognised that way, and
+cost a failed attempt of a few pieces. The agent then retries within `--settle` of a change in their
+ETags, or otherwise after at most ten times `--every`.
+[The journal](waiting-for-an-upload.md) has the measurements.
+
+### Markers and unfinished uploads
+
+A marker's name may start with a dot. If the vault does not list the marker, it is not part of the
+copy. On nginx a cache could then hide the marker's removal, so an agent that did not see the marker
+appear waits two minutes before it takes data that has no seal. A cache must not keep the marker for
+longer than that, unless `mete-fresh` in the query bypasses the cache, as it does nginx's
+`proxy_cache`.
+
+While the marker is missing, nothing is listed. While a tree without a marker keeps changing, the
+interval between listings doubles up to 8 minutes, so a long upload may be followed by a wait of
+twice that. If the publisher forgets to remove and rewrite the marker, changes are still found and
+synced.
+
+### What a listing costs
+
+This is what one listing costs. For a large tree, [a few nodes may list for the whole fleet](../docs/design/sources.md#sharing-a-listing).
+
+A tree is listed twice, to show that it did not change meanwhile, unless the first listing equals
+the agent's last one. For a tree of over 16 folders or pages of keys, the last run's listing counts
+too, if every `HEAD` shows what the listing implies. Folders and known pages are fetched many at a
+time. Some files also take a `HEAD`.
+
+| Vault | Files that take a `HEAD` | Repeated for the next listing |
+|---|---|---|
+| `mete vault` | None | |
+| nginx | The 1,000 largest, and the largest in each of the 1,000 folders nearest the top. All files, if one of those has a hash, a redirect or an ETag other than its listing implies | Only for files that changed |
+| An HTML index, or Caddy | All | Yes |
+| S3 | Those over 8 MiB or uploaded in parts. Where peers may lie, the 1,000 largest with a SHA-256 | Only for files that changed |
+| Any | Those that the listing hides, or that a web server redirects or gives a hash for | Yes, and each counts as a page |
+
+A tree with hidden files and no usable seal is listed once more after those files have been
+requested.
+
+A request that fails or is refused is retried with a backoff, and the listing continues from there.
+A request that gets no answer for 30 s is retried with twice the time limit.
+
+Every `mete get` that lists pays for a first listing's `HEAD`s, and so does an agent that restarts. `mete plan` prices
+all of this.
+
+### Limits
+
+- An agent that no notification reaches finds a new marker or seal within a minute, and any other
+  change within one cycle of its pages. For 50,000 objects in a fleet of 800, a cycle takes 4½
+  hours.
+- If the sampled files hold no surprise, the others are taken to be as nginx lists them. If one is
+  not, its read fails, and so does the sync. A `Repr-Digest` on an unsampled file alone is checked only
+  if the file comes in one answer, of up to 1 MiB.
+- A new seal with the old one's mtime and size shows only in its trailer. An idle agent pays to read
+  that once an hour, or once in k minutes in a fleet of k > 60, and the first to find a change
+  notifies the rest. `mete plan` leaves those reads out of its idle day.
+- Agents on mirrors whose files have different modification times can notify only the agents on
+  their own mirror.
+- After a listing that fails or finds nothing new, the next is postponed for a time that doubles, up
+  to an hour. `mete sync` skips that wait.
+- After a failed sync, the next attempt is postponed in the same way. `mete sync` or `SIGUSR1` skips
+  that wait only at the agent that receives it, and not after a failed checksum or on a disk that
+  loses pieces.

@@ -57,3 +57,53 @@ Every peer under `--seal` reads the listing for itself. For a million files it s
 | `TestASealOfTheListingFitsThoughChecksumsNameALargeHiddenFile` | `TestASealThatLacksALargeHiddenFileIsRefusedWithAWayOn` |
 | `TestASealedLinkLeadsToTheBytesThatTheVaultServesThere` | `TestALinkThatLeadsElsewhereInTheVaultIsNotSealed` |
 | `TestManifestSaysWhoseHashesAreWhere` | `TestASealHoldsTheWholeListing`, `TestASealOfAnEarlierReleaseFitsAndIsReused` |
+
+## The rules in detail
+
+### Seals
+
+Giving peers `--seal` is the safer way, but you can also publish a seal as `.mete.seal` at the top
+of a tree, or as `NAME.seal` beside a file. Peers find it with no flag, and compare it with the
+vault's listing, if there is one. Such a seal must be made after the upload and with the data's URL,
+as in `mete seal URL --from /data/ref`. One for `--seal` can be made before the upload.
+
+A published seal is *stale* if the vault lists other files than it does. A stale seal stops the sync
+of a tree. If a mirror leaves old seals behind, `--skip-unfit-seal` continues without the seal
+and its protection. A single file cannot be a mix of releases, so its stale seal is ignored with a
+warning. [Seals](../docs/design/sources.md#seals) covers markers, and late and unreadable seals.
+
+`mete seal --reuse LAST.seal` skips files whose name, size, ETag and time of writing are unchanged. With `--from`, or
+with ETags that are only an mtime, it also needs `--trust-mtime`. With `--from` and no URL, it goes instead by
+change times where those are proof, [as `mete publish` does](../docs/releases.md#publish-a-release). Without `--from`, it takes from a seal
+that was made with it only the files that the vault has a sum for.
+
+`--out` may lie in the tree, under any name. The seal that it replaces is no part of the release.
+
+### Checksums
+
+If the vault's URL is one folder of a release and can be listed, the release's list will do for
+`--checksums`, and only that folder's lines count. A single file's list may hold just its hash. If the list
+has several files of that name, the file takes the line for its path from the list's own folder. If the list lies elsewhere, it takes
+the longest ending of its path.
+
+Where ETags are only an mtime and a size, or an S3 gateway gives its objects a placeholder ETag, mete
+needs a manifest or `--trust-mtime`. `--checksums` then needs a line for every file that is not
+empty, including a marker and the list itself if they are in the tree.
+
+A list that is still being written looks like a smaller release, so a file that leaves the list
+leaves the copy only once the vault no longer serves it. Until then `get` refuses and an agent waits.
+If the vault keeps old files, publish each list by renaming it, and add `--allow deletions`.
+
+mete also uses the checksums that the vault reports.
+
+| Checksum | Comes from | Protects against |
+|---|---|---|
+| SHA-256 | `--sha256`, `--checksums`, `Repr-Digest`, S3's SHA-256 of an object or its parts, Hugging Face's LFS and Xet files | Liars |
+| MD5 | `--checksums` | Liars, unless they [contributed to the data](../docs/design/security.md#md5-is-trusted-only-if-liars-did-not-write-the-data) |
+| CRC64NVME, CRC32C, CRC32 or SHA-1 | S3, and [the other stores](cloud-sources.md#the-rules-in-detail) | Accidents |
+| MD5 | S3's ETag, except under SSE-KMS or SSE-C and in directory buckets; `Content-MD5`; rclone's metadata | Accidents |
+
+The SHA-256s of an S3 upload's parts can even [serve as a seal](hashed-parts.md#the-rules-in-detail).
+Allow the peers `s3:GetObjectAttributes`, or each will send a `HEAD` for every part.
+
+If a store reports wrong values in the last two rows, give every peer `--skip-weak-checksums`.

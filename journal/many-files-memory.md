@@ -94,3 +94,57 @@ The last fix would have made the note `last-night` of release 0790001 unreadable
 
 **Tests.** `TestTheOutgoingFilesAreJudgedWithoutTheOthers`, `TestReadHashesAreTheSameInAFileAsInMemory`, `TestFieldsHasAllOfAFile`
 and `TestTheLastNightOfRelease0790001IsRecalled`.
+
+## The rules in detail
+
+### Memory
+
+These are the peaks in `bench/many-files.sh`, where nginx serves paths of about 70 bytes.
+
+| Files | Command | First night | 1% changed |
+|---|---|--:|--:|
+| 500,000 | `get` | 230 to 238 MiB | 258 to 276 MiB |
+| 500,000 | `agent` | 235 MiB | 269 to 294 MiB |
+| 1,000,000 | `get` | 488 MiB | 489 MiB |
+
+A lone `get` of 500,000 files with `MEDIAN=100`, into tmpfs, took 242 MiB on the first night and 291 MiB on a night with changes.
+With a seal, 500,000 files took 270 MiB on a first night, and need well over that on a night with
+changes. A job of over a million
+pieces, or about 8 TB, may also pass 256 MiB.
+
+### One list of files
+
+A job has one array of `dataset.File`, in order of name. An entry takes 104 bytes, and its strings
+take about as much again as the file's path and version. Other tables go by a file's number in that
+array, and names are found in it by binary search.
+
+| Step | How it stays small |
+|---|---|
+| Listing | Entries are decoded one at a time into a **spool**, which is a compressed list that moves to a temporary file after 256 KiB. The array is made only when the listing has ended, at its exact size. So a listing without end is refused in under 200 MiB. |
+| The second listing | A web server's or a store's makes no array. Each page gets a hash that does not depend on the order of its entries. |
+| Checksums | The list is spooled while the vault is listed, and freed once each file has its sum. |
+| The job | It uses the listing's array, which has one spare place for the seal's table. |
+| The job's record | It is written and read in compressed pages of 2,048 files. Its head has a hash of them all, so a record that lacks a page is never used. |
+| Earlier jobs | A record that equals a list in memory becomes that very array. Any other has its own array, but shares the strings. It is freed after the import. |
+| The record of hashed files | Beyond its first MiB, its pages lie in a temporary file. |
+| An agent | It keeps only a hash of its last look at the vault. From 200,000 files on, it opens a version before the last only if that version's record names a file that is still missing. |
+
+No code may change the `Files` of a listing or a job in place, since other jobs may share them.
+
+The spool's file is in `TMPDIR`, and has no name. If it cannot be made or written, the spool goes on
+in the state folder. Failing that too, it stays in memory, and a list of over 128 MiB is an error. An HTML index is parsed whole, and a server that lists only names costs several hundred bytes
+more for each file, because each takes a `HEAD`.
+
+### The heap
+
+Unless `GOMEMLIMIT` is set, mete sets Go's memory limit after each collection. The limit is at least
+160 MiB, or less beside [caches of pieces](one-budget.md#the-rules-in-detail). Above that, garbage gets between a sixteenth and a third of the live heap. From 200,000 files
+on it may equal the live heap, because each collection must scan the list. Within that
+range it gets only as much as keeps the process under the next multiple of 256 MiB. A tree of over 560,000
+files gets 512 MiB at once. Unless `GOGC` is set, a small heap that is collected over twenty times a
+second may grow further between collections.
+
+### Processors
+
+While it syncs 5,000 files or more that average at most 32 KiB, and no other job, mete uses at most
+eight processors. More would mostly wait for the kernel's locks. `GOMAXPROCS` overrides that.

@@ -1,7 +1,7 @@
 # A peer that the vault has misled saves itself
 
 2027-01-08. **Decision:** where every file has a trusted checksum, convicts do not count as votes, too many convicts do not fail the job,
-and a peer whose reads the fleet contradicts stops trusting them for the rest of its run. [The design](../docs/design/misled-peers.md) has the rules. This stands.
+and a peer whose reads the fleet contradicts stops trusting them for the rest of its run. [The design](../docs/design/protocol.md#damaged-reads) has the rules. This stands.
 
 ## The problem
 
@@ -60,3 +60,60 @@ And the reads that it gave up stayed on record as its own, where a later job wit
 `TestPeersBehindACacheThatStaysStaleFinishInTheirFirstRun` and `TestMoreMisledPeersThanMayLieFailNobodyWhoHasAChecksum` are new. `TestOneRerunIsEnoughAfterAStaleCache` was an expected failure, and now passes on the same seeds.
 `TestAPeerBehindAStaleCacheIsNotTakenForALiar` became `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar`, which also requires four exact copies.
 The twin in `TestItAgreesWithItsTwin` now wants votes on a peer's own reads after a mismatch, as the rule does.
+
+## The rules in detail
+
+### The rules
+
+**A quorum counts voters alone,** whether or not they have been caught. So it never depends on a
+peer's own verdicts. Liars that are caught cost as much as liars that stay silent.
+
+**An own read is one vote.** If no hash will judge a piece, the peer saves and signs its read at once,
+but is not done until that root has a quorum. With `--overdraft`, a peer that has asked the fleet in
+vain relies on its own reads. It first repeats one read for each member that has voted against them.
+
+**An exposed peer is still heard.** Its vouches count, and its bytes fill a gap in a file that has a
+checksum. A conviction is checked again once its piece is settled, and taken back if it was wrong.
+
+**A stalled peer that has exposed more than ℓ members doubts its reads.** It repeats one for each
+member that has voted against them, and takes back its verdicts if any comes out differently.
+
+**A peer stops trusting its reads once a quorum contradicts two reads of one piece.** If that piece
+has no hash, more than half of the roster must have joined the quorum. After a stall of 30 s, a list of roots that ℓ+1 finished
+members endorse will do instead, because most of a large fleet has left by then. The peer then takes back its
+verdicts, and finishes through the [backstop](../docs/design/protocol.md#finishing). If the fleet brings it nothing,
+it waits and says why. It fails if the fleet's bytes do not match the checksum either.
+
+### Too many liars
+
+If every file has a trusted checksum, too many convicts do not fail the job. The peer records that the
+declaration seems false, so that no later run trusts a piece that only a quorum has settled.
+
+A misled peer tells its visitors so. A stalled peer fails once more than ℓ members have said that,
+since they would all wait for each other. It then stays until the others have concluded too. If a file failed its hash in such a run, the next run
+takes its saved pieces only as provisional, and signs none of them.
+
+Without a checksum for every file, a misled peer counts against `--liars`. The job fails if more convictions are upheld than
+were declared, or if the read that a quorum contradicts has more than ℓ votes too. Liars that win over
+most of the roster, or that outnumber ℓ and are the only members left, look just like a stale cache, and are believed. Use `--read-twice always` against
+flipped bits, or raise `--liars`.
+
+### Under a seal
+
+Each read is checked first, so nobody is convicted. A member whose read misses the seal twice cannot tell
+whether the seal is wrong or its own cache is stale. So it **complains** to the others, which read that
+piece too, and it reads nothing more until one of them delivers it. The seal checks their bytes, as always.
+
+The member blames the seal once k-f members complain, and more than f. A fleet can stall before that
+many have, since a member that complains does not read. So a member that has gained nothing for 30 s
+also blames the seal if more than f members complain or do not answer, and one of these holds:
+
+- Another member complains too, or f is 0. Once the fleet has delivered a piece that this member could
+  not read, it takes more than f complaints, or k-f if that is fewer.
+- It has heard from no member in this run, and so may have come after its fleet had failed and left.
+- It has `--overdraft`, which tells it not to wait for the fleet.
+
+So a single stale member that has met its fleet outwaits any outage, pause or restart of the others.
+
+An agent under `--seal` does not ask. It ends its try at once, since an upload is then most likely under way, and
+watches the vault. Its next try takes whatever the fleet has by then.

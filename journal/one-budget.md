@@ -1,6 +1,6 @@
 # Thirty datasets, and one budget for memory
 
-[The design page](../docs/design/datasets.md) says how it works. All figures are from three cores of a machine that others kept busy.
+[The design page](../docs/design/scheduling.md#several-datasets-in-one-agent) says how it works. All figures are from three cores of a machine that others kept busy.
 
 ## Turns
 
@@ -59,3 +59,46 @@ Nothing was changed for these. They come from `bench/many-files.sh` with files o
 
 So the night with changes is higher than the release's, and the goal is missed. In a profile of 400,000 files, the list and its strings had 76 of 126 MiB.
 The importer's arrivals, the journal's records (held twice, in `history.apply` and `ExpectRecords`) and the index of facts had about 6.5 MiB each. Those are the next to cut.
+
+## The rules in detail
+
+### Turns
+
+Syncs that all run at once each take the link for their own, and they all end late. So a dataset that has found a new version waits
+for its turn before it begins. It serves its last version meanwhile. The order is by `priority`, highest first, and then by name.
+
+A dataset begins when the syncs under way have less left than the link carries in 1.5 s, at the best rate of the last minute or so. So
+several small datasets overlap, and large ones follow each other. These never hold a dataset up:
+
+- A sync of a lower priority.
+- A sync that has over 16 times as much left as the dataset has in all.
+- A sync that has fetched nothing for 1.5 s. While the link is half idle, each of those lets one more dataset begin.
+
+A sync may also be slow because of its own vault. So after 10 s with no new sync, one more begins. That wait doubles each time, unless
+the new sync raises the rate by a quarter.
+
+A node that waited while its peers went on would look dead to them, and they would read its share. So a dataset begins at once when
+another node [says that it has begun](looking.md#the-rules-in-detail). A slow node therefore runs more datasets at once than a fast one.
+A version that is on the disk already, in whole or in part, never waits.
+
+The order only advises. It has no bearing on what is verified, or on the ceiling on reads.
+
+### One budget for memory
+
+The large buffers of all jobs share one budget, so that the process keeps to [256 MiB](many-files-memory.md#the-rules-in-detail). Each job also takes about 1.5 MiB for its links and tables.
+
+| Use | Limit | When memory is short |
+|---|---|---|
+| Buffers for pieces from the vault and from peers, and for reading ahead of hashes | 100 MiB for all jobs, which is what one takes at line rate | A job keeps two buffers of each kind. It makes fewer requests to the vault, and receives further pieces by way of the disk |
+| The caches of pieces for [direct I/O](../docs/design/storage.md#the-last-pass) | 80 MiB for each job | They shrink to what the live heap leaves, with 24 MiB to spare |
+| Garbage | What is left, with the same margin | The collector runs more often |
+
+The live heap is measured after each collection, so the caches also give way to lists of files, deltas and links. A job whose
+pieces have over 1.8 MiB may take more for pieces from peers, up to 160 MiB for a dataset of terabytes.
+
+### Rest
+
+An agent serves each finished job until the next version. Once no neighbour has wanted anything for two minutes, a member hangs up the
+links that it has dialled, and its job then wakes only every 5 s. It still takes every call, and a neighbour that lacks pieces wakes it at once.
+It calls one other member each minute, in case that one cannot dial out. So `mete status` shows an idle fleet with no links.
+Nodes with no roster do not rest, because their heartbeats keep the seats.

@@ -1,7 +1,7 @@
 # An own read is one vote, and a convict is none
 
 One wrong read could [end in a wrong copy](bugs/own-stale-read-beats-quorum.md), [lower every quorum](bugs/flipped-spot-check-admits-forgery.md), or [strand the fleet](bugs/one-flip-strands-whole-fleet.md).
-[The design](../docs/design/misled-peers.md) has the rules that were chosen. They replace the counting of convicts, two triggers for distrusting one's reads, and a misled peer's timeout.
+[The design](../docs/design/protocol.md#damaged-reads) has the rules that were chosen. They replace the counting of convicts, two triggers for distrusting one's reads, and a misled peer's timeout.
 
 | Option | Broken nights of 300, with a misled peer | Worst bill among forgers, 24 peers | 100 peers |
 |---|--:|--:|--:|

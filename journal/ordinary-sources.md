@@ -47,3 +47,23 @@ All of these were tested against mocks, written from public bug reports.
 
 Only a redirect's cookies are kept, each for its own origin. A full jar would also keep a balancer's
 cookie, and could tie an agent to a server with an old release.
+
+## The rules in detail
+
+mete needs no flag for a bucket in another region, listings that are paged by marker, or a proxy
+that rewrites `Accept-Encoding`. A cookie that is set in a redirect stays in memory, and returns only
+to that origin. An object that Google stores with `Content-Encoding: gzip` is copied as stored.
+A manifest that you name by its URL is unpacked if any server stores it so.
+
+| The server | What to do |
+|---|---|
+| Charges a bucket's readers | `--requester-pays` |
+| Wants the bucket in the host name | `--bucket-in-host` |
+| Has keys such as `a//b`, or folder markers that hold data | `--skip-unusable-keys` leaves them out, with a warning |
+| Refuses `HEAD`, as a presigned URL does | A tree needs `--seal`. A single file works. A process's first check of its version costs a chunk. Later ones do only if the server ignores `If-None-Match`, and an idle agent's are then outside `--max-reads` |
+| Gives `Last-Modified` but no strong ETag | A manifest, `--sha256` or `--trust-mtime` |
+| Has a file that is dated in the future, if it is Apache | The same. The file counts as changed once, when its date passes |
+| Gives no ETag and no time, or is several servers with their own ETags | `--seal`; or, if peers only crash, a hash for every file and `--ignore-etags` |
+| Redirects to a new query each time | A manifest or `--sha256` |
+| Sends only the start of a range | Nothing. If it sends less than a chunk at a time, each part is billed as a chunk |
+| Ignores ranges | For files of up to 8 MiB, a `--chunk-size` that holds the largest. Otherwise download the data once, and serve it with `mete vault` |

@@ -77,3 +77,73 @@ its stage holds the user's files, and the next version deletes them.
 ## For later
 A stamp is close to what is needed to skip hashing an unchanged file. That will want the change time too, taken
 after mete's own renames and links.
+
+## The rules in detail
+
+### The receipt
+
+The receipt records the size, modification time, change time and inode of every file that mete put
+at the output. A file with wrong bytes and a new change time may have been edited, so it is set
+aside rather than repaired. That includes bit rot in a file that you have linked or given another
+mode. On tmpfs, FUSE and network disks a write may move no time, so there mete hashes each file
+before it removes it, and sets aside any that differs.
+
+No single bad block in the state of a finished copy costs a read from the vault. An unfinished job
+has a second copy of its pieces' hashes too, but a power cut may take that. If the receipt is lost, the next run recognises mete's
+files by their bytes and writes a new one. `mete verify` refuses the copy until then.
+
+A finished copy that was moved away, whole or in part, is recognised when it comes back. When `get`
+resumes a finished copy, it warns of any files there that are not part of the dataset, as after a
+restore of an older backup.
+
+A new job of the same files, as with another size of fleet, takes a finished copy over as it stands,
+and leaves your files in it. If one of mete's files has been edited or damaged, the copy is replaced
+as by a new version.
+
+Under `get`, `--delete-foreign` deletes only from the very folder that mete made, which it knows by its
+inode number and time of birth. Another folder with most of the receipt's files, by name and size, may
+be a restored copy or your own. It is replaced, but your files in it are set aside. Any other folder
+is refused.
+
+You may give an empty folder as the output of a tree, or an empty file as the output of anything,
+and the copy takes over its permissions. A file never replaces a folder of yours.
+
+### Setting files aside
+
+- What is set aside is no more open than it was. A `set_aside` event gives the place and the names.
+- A file of mete's that the disk refuses to delete is set aside too.
+- A folder that mete may not read is set aside whole. `get` needs `--force` or `--delete-foreign`
+  for that, while an agent does it with no flag and no warning. The files that replace those in the
+  folder are open only to their owner, and so are their successors until you open them. An output
+  that is itself unreadable is refused.
+- If an agent's version is a single file, `--delete-foreign` also deletes files that are named after
+  it, such as `VERSION.fai`. Without the flag they stay, with a warning.
+
+### Other processes
+
+- Whoever may write to the folder that holds the output can swap the copy for anything, unless that
+  folder is sticky. They gain nothing more, because mete follows no link that they plant, writes
+  through no hard link in its state, and changes nothing in a state folder that it does not own.
+- On a file system that cannot exchange two folders atomically, such as NFS, a tree is absent for a
+  moment while `get` replaces it. After a crash in that moment the tree is in the state folder, and
+  the next run puts it back.
+- `get` refuses a running agent's folder and link, and any output that is named like an agent's
+  version. An agent refuses a running `get`'s output. An agent reuses what the same user's `get`
+  saved for its folder, finished or not, and leaves those files in place.
+- The lock is in the state folder. If you delete that folder while mete runs, the run saves and
+  publishes nothing more. `get` fails, and an agent takes the lock again.
+- Some shared disks keep each machine's locks to that machine. So on any disk that is not local, mete
+  also keeps a claim file, which it renews every three seconds. A second machine is refused while the
+  claim is renewed, and takes over once it has stood still for a minute. A run that was paused for
+  that long then stops before its next change to the disk, and does not say `done`. An agent reports
+  `failed` until it can take the folder again.
+- A call that the paused machine had already begun can still arrive. So the renames that publish or
+  prune a copy go through a folder that the second machine removes, and the file server refuses them.
+  The second machine also gives the unfinished files and their records new names, and makes its own
+  copy of each, so that a late write or removal finds nothing. That needs room for the largest file.
+  If a copy cannot be made, the run stops and says how to go on. The second machine cannot end a hook
+  that is running on the first.
+- A `get` that is only waiting gives way to the next `get` on the same output. It counts as waiting
+  when it has emitted `waiting`, when the vault has not given its first answer for ten seconds and,
+  unless it has `--linger`, when it is done or has found the hash wrong. The later run lists the
+  vault and works out its job first, so a mistyped command displaces nothing.

@@ -1,7 +1,7 @@
 # Believing a neighbour only as far as it delivers
 
 **Decision:** where peers may lie, a neighbour's offers, requests and word on delays count only as far as its
-deliveries bear them out. [The design](../docs/design/links.md#neighbours-that-may-lie) lists the rules.
+deliveries bear them out. [The design](paced-by-the-honest.md#the-rules-in-detail) lists the rules.
 
 ## The problem
 
@@ -63,3 +63,21 @@ With `--attack pad`, the worst peer of `scenarios/short-among-liars.json` receiv
 - **Keeping a barren link and adding another,** as b54cbc4 did in small regions. `squat` among 48 went from 1.50 to 1.55.
 - **A strike after three damaged pieces.** `wrong-bytes` went from 1.29 to 1.34. Only failed recipes count as waste.
 - Handshakes were [paced already](bugs/callers-use-up-processor.md), and we did not change that.
+
+## The rules in detail
+
+Under `--faults byzantine` a neighbour's word counts only as far as its deliveries bear it out.
+
+- One that has never answered gets 0.4 s to begin, or twice the measured round trip or quickest
+  answer if that is longer. Then others are asked for its pieces, and it is asked for no more until
+  it answers or 5 s have passed.
+- One that stops answering, or whose deltas keep failing, is ignored for a time that doubles. After
+  that it is asked for one piece at a time, and for one more with each that it delivers.
+- The offers of one that has given under an eighth of its part do not show that a piece has been
+  read. So a drip cannot hide the members who withhold.
+- A request for a piece that the asker itself offers is dropped, unless that piece may be provisional.
+- A ring adds a link beside a neighbour that says it is thin and brings nothing.
+- A ring passes over an exposed member, and drops its link once it has another. That member may still
+  call, since it may only have had a damaged read.
+- A member turns to other sites when its neighbours have 4 s of supply left and more than that is
+  missing, since a liar that imports passes nothing on.

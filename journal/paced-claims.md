@@ -1,7 +1,7 @@
 # Claims at the pace of honest peers
 
 2027-01-08. **Decision:** a peer fetches a signer's claims only as fast as honest peers sign, passes on no overlong batch, and suspects the signers that it holds back.
-The ledger's look-ups no longer grow with the junk on a piece. [The protocol](../docs/design/protocol.md#gossip-spreading-notes) has the rules. This stands, but `all` under the quorum rule still misses two floors among 800.
+The ledger's look-ups no longer grow with the junk on a piece. [The protocol](paced-claims.md#the-rules-in-detail) has the rules. This stands, but `all` under the quorum rule still misses two floors among 800.
 
 ## The problem
 
@@ -21,7 +21,7 @@ These are single simulated runs.
 | A quorum is sought again only when unexposed peers could have made one; a whole order is not dealt again | quorum, `all`, 140 peers | 97 s of processor | 41 |
 | Longer and fewer batches while the fleet reads for many faulty peers | quorum, `all`, 260 peers | 2,761 signature checks each | 2,217 |
 
-Visitors now get a thirty-second of a busy uplink's peak, as in b54cbc4. That was not measured alone. An unproved root now counts against the co-signer with most to spare, which [teams](../docs/design/teams.md) need.
+Visitors now get a thirty-second of a busy uplink's peak, as in b54cbc4. That was not measured alone. An unproved root now counts against the co-signer with most to spare, which [teams](../docs/design/security.md#teams) need.
 
 Six quiet nights of 80 peers gave the same times, bills and signature counts with and without the pace. So did one of 260 with and without the longer batches.
 
@@ -57,3 +57,21 @@ Passing overlong batches on slowly, once a checksum has failed, is the next thin
 | Name a limit in each request, and have the sender refuse | It needs a new message, and honest peers that all jump ahead at once would refuse each other |
 | Double the limit while a peer starves, as b54cbc4 did | It doubles for the liars too. A shared trickle also delivers everything in the end |
 | Have a starving peer read disputed pieces, since only a liar's own team exposes it | Built: `all` went from 1.29 to 1.10 floors at 140 peers. Not counting a rival root's signer as a reader gave 1.19 with no reads |
+
+## The rules in detail
+
+Claims, evidence and done messages are **notes**. Each peer is the subject of three numbered series
+of notes, so one count for each series describes all that a neighbour has. Each key has a fixed
+quota in the ledger. A peer that sees a claim against its own version of a piece asks its neighbours
+whether theirs differs, and the first leaf that differs names the chunk to read.
+
+The quota allows for the worst sync, so claims are also paced by those of honest peers
+([why](paced-claims.md)). Of any ℓ+1 signers one is honest, so an honest peer has
+reached the count of the last of the ℓ+1 busiest. A signer is held back in these cases:
+
+- It has twice that count of claims, on top of what the plan gives it, or far more batches.
+- Most of its claims repeat earlier ones.
+- It is exposed, and has as many claims as it has pieces to read first.
+
+All such signers share two batches a second, and are suspects. An honest peer cuts its claims into
+batches of a length that the job fixes, and passes on no longer one.

@@ -46,3 +46,56 @@ d013375 did not record which object a file was, and two objects can have one ETa
 `store/upgrade.go` and `replica/upgrade.go` were not merged. The store must read an old receipt to publish, with no importer at hand, and it lies below `replica`.
 
 `TestASealOfAnEarlierReleaseFitsAndIsReused` used to require that a reused seal equal a fresh one. It now requires the old table, and the new format once nothing is reused.
+
+## The rules in detail
+
+### The size of a piece
+
+mete aims at 32 pieces for each peer, or fewer under a quorum, and stops at 256 KB. It goes on to
+1 MB while each peer still gets a hundred, and to 8 MB to stay near 65,000 pieces. A seal fixes the
+size for all who use it, though packs stay as small as the fleet needs. A seal of many small
+files has pieces of at least 16 chunks, to leave room for packs.
+The size is a count of chunks, and no pack has more chunks than that, so
+packing does not change the bound on reads.
+
+### Which files share a pack
+
+Neighbours in the listing share a pack, up to 256 of them. A file that is larger than a piece, a
+seal's table and a marker are never packed. Files with a trusted checksum are not packed with files
+that have none.
+
+A run of small files is split at the name with the highest hash, and so are both halves, until each
+fits in a piece. A boundary therefore depends only on the files near it. Changing, adding or
+removing a file makes one new pack, and sometimes two or three.
+
+### Roots
+
+Each extent has its own root, which does not depend on how files are packed. A pack's root is the
+Merkle root of those. This has three uses:
+
+- A seal lists the root of each extent, so it serves any selection from its tree. Seals from before
+  packs still work.
+- A dispute opens a pack's root at one chunk, through the root of that chunk's file.
+- The journal keeps the roots of a pack's files. So a file can be verified, reused or repaired
+  though another file of its pack has changed or is lost.
+
+The checksums of a pack's files are checked together. If one fails, the fleet treats the whole pack
+as it would a file that has failed.
+
+### A pack that has changed
+
+Each peer links the unchanged files from its last copy, and records their roots. The peer that reads
+the pack checks those files against their roots, and asks the vault only for the others. Under a
+seal it also looks for each file by its hash, whatever its old name. Peers send the pack as a
+[delta](../docs/design/scheduling.md#deltas) against the old versions of its files. The sender needs no old copy to leave out the
+unchanged ones, so a late peer is spared those too.
+
+### Limits
+
+- `--max-reads` and a peer's credit count a whole pack until its read ends, and then only the files
+  that were asked for. So the ceiling needs room for one pack.
+- A pack is reported as saved only when all its files are. Files that an earlier job saved are kept
+  meanwhile, and are not read again.
+- Damage that is found while a job runs costs the whole pack, as it does a piece of a large file.
+  Damage that is found at the start costs only the damaged files.
+- A file that was renamed into a changed pack costs no read, but peers send it to each other.

@@ -2,7 +2,7 @@
 
 **The problem.** [The roll call](roll-call.md) made one call for each pair of peers, after two fixed waits of 3 s. Three peers took 6.2 s to exit after a sync of 0.3 s, and 1,000 made half a million calls.
 One dead member kept the whole fleet, and nothing said why. Its state was 15 booleans for each member, and seven known issues were open in it.
-[docs/design/leaving.md](../docs/design/leaving.md) has the rules that replace it.
+[docs/design/leaving.md](../docs/design/protocol.md#leaving) has the rules that replace it.
 
 | From the last `done` to the last exit | 991d55c | Now |
 |---|--:|--:|
@@ -175,3 +175,97 @@ A disk that is lost after the last `done` still finds the fleet gone. Only stayi
 
 The five tests that nothing replaced are back in internal/protocol/needs_test.go, with the same steps and limits. `TestARefusedNoticeStartsNoClock` is now
 `TestARefusalBeforeTheFarewellStartsNoClock`, as there are no notices. [restart-forgets-waits](bugs/restart-forgets-waits.md) has the fix.
+
+## The rules in detail
+
+### Partners
+
+A member's **partners** are the 16 before it and the 16 after it in one seeded shuffle of the
+roster, so in a fleet of up to 33 they are all the others. There are more if the chance that all of
+some member's partners are faulty would pass `--risk`. Under the direct rule there are none. A dead
+member keeps only its partners running. So does one that can only dial out, and a convicted one that
+has not finished.
+
+Each partner calls the other and keeps the connection open. A peer makes its calls once it holds
+three quarters of the pieces, or when it is called, and repeats a failed call every 5 s. Only `Done`
+travels on a call:
+
+| Field | Says |
+|---|---|
+| `Finished` | I have finished. This counts only on a call that the hearer made to the roster's address, so it cannot be replayed, or said by a second machine with the same key. A poll on a new connection takes it back. |
+| `Release` | You may go: I have heard you finish and have synced your done message to disk, or I wait for nobody. |
+| `Farewells` | My signed done message, and those of common partners that I know to have finished and that may be gone. |
+| `Missed` | Stay for these common partners, which went down before they could hear me finish. |
+| `Excused`, `Successor` | These members finished under [an earlier seal or roster](partners.md#the-rules-in-detail); there was such a job. |
+
+So the fleet exits one round trip and one sync after the last `done`. A peer with `--linger`, or an
+agent, waits for nobody. It calls 5 s after finishing, and only until each partner has heard it. A
+finished `get` that is stopped stays up to 3 s for partners that have yet to hear it.
+
+Neighbours learn that a peer has finished from a heartbeat that it sends at once. A visitor that is
+fetching keeps its host too. [Followers](followers.md#the-rules-in-detail) have no partners.
+
+Under the quorum and checksum rules, where not all are partners, a peer also stays until it holds
+ℓ+1 done messages for its list of roots. A latecomer's partners can then convince it by themselves.
+A peer that waits for no partner gives up on those messages after 30 s.
+
+### A partner that is not there
+
+A port **refuses** when its machine answers that nothing listens, or the partner hangs up without a
+word, as one does that works on another job. Anything else is **silence**.
+
+| The partner | is waited for |
+|---|---|
+| is not known to have finished this job | without end |
+| has said `Finished` in this run, but not `Release` | for 10 minutes from its last answer; or until it has refused for 30 s, if it was still connected once this peer had finished and has not been silent since, or has called to say `Release` |
+| finished once, and refuses | for 10 minutes; or for 30 s if most are gone and this run has not heard from it |
+| finished once, and is silent | without end, unless most are gone and this run has heard from none of them |
+
+**Most are gone** when more than (k+f)/2 members, or all the others, have refused for 30 s. In a
+large fleet this counts only the partners that the two have in common, with f scaled to match.
+Members that this run has heard from count only if an earlier run finished on this disk. So the last
+peer to finish stays ten minutes for a member that went down while it waited. It has ℓ common
+partners do the same, and at least one, in case it dies or is convicted. A member that loses its disk
+after it has heard all its partners finish [comes too late](partners.md#the-rules-in-detail).
+
+A finished peer records which partners it has seen at work, until it no longer waits for them. After
+a restart it counts those as heard from. A partner that has polled since it finished may have lost its
+copy, so the ten minutes apply to it only if most are gone. Refusals count only from when a partner is
+known to have finished.
+
+A member that is removed from the roster is given up 30 s later, unless the roster has gained another.
+A finished member whose own key is removed gives up all its partners, since they refuse it.
+
+A partner **finished once** if it said so in this run, or an earlier run saved its done message.
+Under `--faults crash` a done message that others pass on is enough too. Liars could replay one, so
+under `--faults byzantine` it counts only if most are gone, or with more than ℓ common partners as
+witnesses. Where ℓ is over half of the common partners, a majority of them will do.
+
+After 5 s a finished peer gives a `waiting` event that names whom it stays for. It also
+[gives way](../docs/errors.md#exit-codes) to the next `get` on its output.
+
+### A new seal or roster
+
+Either makes a new job, whose shuffle may be another. A `get` takes its waits along, and records them:
+
+- An old partner that is not known to have finished stays a partner, through any number of changes.
+  A member answers any member's `Done`, but waits only for its own partners.
+  So such a partner may leave without a word, and once it has finished it is gone after 30 s of refusals.
+- If this peer or a partner has finished, any other old member may have left. It is **excused**: it has 30 s to answer,
+  or ten minutes if it is running on another job.
+- In a fleet of over 33, a member that hears of an earlier job stays until its own is 9 s old, so that its old partners can call.
+- The first `Done` of an answer names, in `Excused`, those of the caller's partners that finished an earlier job and are
+  unheard of in this one. Once more partners have named one than may lie, 30 s of refusals end the wait for it.
+  In a fleet of over 33 a new member may hear of too few, so give it `--linger` if some have left.
+
+With no hash, a finished node does not move to a new roster while followers are fetching from it, unless k−f members are running to sign the new job.
+
+### A peer that comes after the fleet has left
+
+It cannot tell that from a fleet that has yet to start. So it waits, and names an `--overdraft` that
+is large enough. With an overdraft, a stalled peer reads past the gate. The fast path doubles the
+ranks that it reads at each stall. The backstop reads one lacking piece at random, and twice as many
+each time that it has again gained nothing for 5 s, or everything if it reaches no other peer.
+`--overdraft-after` holds both back until the peer has gained nothing for that long.
+
+[partners.md](partners.md) has the reasons and the measurements.

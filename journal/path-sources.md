@@ -31,3 +31,21 @@ not its own folder; for a path the two are the same, and an absolute link to the
 become part of the next version, and a source inside the output would be replaced.
 
 **Tried on** local file systems only. No real NFS or Lustre was at hand.
+
+## The rules in detail
+
+A file's version is its inode, size, mtime and change time, so a change that keeps the mtime is
+noticed, except on [file systems whose change times are unreliable](../docs/sources.md#paths).
+The inode is left out on FUSE, SMB, FAT and exFAT, which may number their files afresh at each mount.
+It stays on GlusterFS, ceph-fuse, JuiceFS, mergerfs, virtiofs, bindfs, and SMB with `serverino`.
+If it differs between nodes elsewhere, give `--seal`. An NFS client
+may show the old release until its attribute cache expires. An empty folder is refused, since it may
+be a bare mount point. The sync also stops if files leave a folder that was a mount point at the last
+sync and no longer is, or if they all leave a mount point, here or behind `mete vault`. If that disk is gone for good, add
+`--allow unmounted` for one run. A seal beside the data lifts that check only if it was made with `--from`.
+`mete seal` makes the same check against its last seal, and also refuses a link that led to files then and dangles now. A name that a
+folder lists and cannot look up is an error. Behind another web server a bare mount point is just an empty folder,
+but a link that nginx's JSON shows to have broken stops the sync.
+
+A peer whose mount hangs in mid-sync still publishes what the others give it. Its process may be unable
+to exit until the mount answers.

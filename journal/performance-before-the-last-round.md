@@ -43,7 +43,7 @@ the commit of each run, and the worse runs. The [README](../README.md#what-it-co
 | A | 8 | 20 MB | 20 | Two absent; the rest paused 3.5 s in every 10 | 20 s | 3.60 | |
 | A | 200 | 100 MB | 16 | Checksum; 75 liars declared, none lies | 1.08 † | 0.66 | |
 | A | 200 | 100 MB | 16 | Checksum; 75 forge | 1.07–1.12 † | 2.18–2.35 | |
-| A | 200 | 100 MB | 16 | No hash; 75 liars declared, none lies | 1.19 | 17.0 | Measured without [teams](../docs/design/teams.md) |
+| A | 200 | 100 MB | 16 | No hash; 75 liars declared, none lies | 1.19 | 17.0 | Measured without [teams](../docs/design/security.md#teams) |
 | A | 200 | 100 MB | 16 | No hash; 75 liars declared, 75 absent | 1.33 | 66.4 | |
 | A | 800 | 40 MB | 4 | No hash; 300 forge together | 1.36 | 21.9 | Measured without teams; 12.0 copies between regions |
 | A | 12 | 30 MB | 160 | β = 1/2, so each peer reads everything | 0.99 | 6.0 | |
@@ -132,7 +132,7 @@ The repository has three more benchmarks:
 - Unless it has `--nice 0`, a peer lets its timers fire up to 2 ms late, and stays on one processor
   until it needs a fifth of one.
 - A sync with few changes is limited by the disk, because it
-  [reads the whole copy](../docs/design/reuse.md#what-is-read-again).
+  [reads the whole copy](facts.md#the-rules-in-detail).
 - The lossy setup will be slower on hosts that use cubic rather than BBR. mete uses the host's
   congestion control.
 - mete has not run on more than 203 separate machines, and no large fleet has run on 40 GB. One

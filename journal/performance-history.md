@@ -219,7 +219,7 @@ The outside harness played `0790001` and `9868af7` in turn, three times each, on
 
 The host withheld at most 1% of the processors. Nothing else ran, except that the next fleet of 800 was being set up during `second-night` and the end of `quiet`.
 
-A real disk pays more, for [the last pass](../docs/design/verification.md#the-last-pass): a night with no change took 2.5 s for 2 GB, where it took 0.05.
+A real disk pays more, for [the last pass](../docs/design/storage.md#the-last-pass): a night with no change took 2.5 s for 2 GB, where it took 0.05.
 For [40 GB](#a-tree-of-40-gb), at 9d17dc6, the pass took at most 16 and 25 s on a disk that gives 2 GB/s. [The changelog](../CHANGELOG.md#991d55c) has the other costs, such as reading twice.
 
 ## 300 mixed liars of 800

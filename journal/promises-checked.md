@@ -1,7 +1,7 @@
 # The promises, checked from outside
 
 **2027-01-06.** An outside check plays fleets of 3 to 24 real processes under faults and load, records all that happens, and holds each record against 36
-of [the promises](../docs/design/promise-list.md). It is no part of this repository, and was run by testers who wrote none of the code. Each run took twelve
+of [the promises](../docs/design/promises.md). It is no part of this repository, and was run by testers who wrote none of the code. Each run took twelve
 minutes, on new seeds and a busy machine. Its self-test caught all 50 planted violations.
 
 | Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Chunks served | Fleets that broke a promise | Untold |
@@ -174,7 +174,7 @@ Two other peers were dead, which was all that `--beta` allowed, so the rest wait
 That test replaced one that asked for the folder to be used again, and a second reader accepted the change. The old test could not pass together with `output-planted.txtar`, which protects a user's folder of the same shape.
 The new one fails if either half of the mend is taken out, and also demands that the folder is left alone. It covers agents only.
 
-A second reader also looked at the audit's [narrowed draw of parts](audit-variants.md#uploads-with-hashed-parts). It hid no fault for seed 70171. But 70297 is a real limit, which [the design notes](../docs/design/checksums.md#uploads-in-parts) now state.
+A second reader also looked at the audit's [narrowed draw of parts](audit-variants.md#uploads-with-hashed-parts). It hid no fault for seed 70171. But 70297 is a real limit, which [the design notes](hashed-parts.md#the-rules-in-detail) now state.
 
 ### The other outside checks
 

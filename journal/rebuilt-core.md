@@ -92,3 +92,41 @@ It was right, and is [mended](bugs/long-links-delay-blame.md).
 signed in the first. We looked at three mends, and built none. A second round of farewells over everyone's fresh nonce leaves
 a peer that lost its disk waiting for ever. A time in the farewell makes leaving depend on clocks. A chain of neighbours'
 nonces can be spliced by a liar that reuses its own. A new seed for each run is the cure, and the README says so.
+
+## The backstop's rules in detail
+
+1. **Start.** Every 10 s the peer compares the bytes that the fast path gained, from peers and from
+   the vault, with the best 10 s of each so far. If both are down to an eighth or less, the period
+   is *lean* and the peer polls. Nothing resets this clock.
+2. **Detect a trickle.** A steady trickle never looks lean. So a peer that has two minutes to go
+   when a neighbour is done also polls for 10 s now and then, and continues while that brings more
+   than the fast path. Those periods do not count as lean. Whatever its neighbours say, a peer does
+   the same if it is not half done after 10, 20, 40 minutes and so on.
+3. **Poll.** The peer visits the roster in rounds, in a secret order, with one connection for each
+   visit. It names *all* the pieces that it lacks, and those for which it wants the host's vouch.
+   The host says which of them it holds, whether or not it is done. The visitor fetches what
+   `verify` would accept. From the second round on, if it still wants votes, it also asks for the
+   host's done messages and pages of the endorsed list, and the time limit starts afresh for those.
+   Then it hangs up.
+4. **Pace.** Up to eight visits run at once, under one time limit that starts at 4 s.
+   - The limit doubles after a round that changed nothing, or in which visits timed out and fewer
+     than k-f completed. It also doubles after f+1 visits in a row (at least 8, at most 32) that connect and get nothing in
+     time. A round that ends while the peer is reading a file back counts as a change.
+   - After any other round it halves, but not below twice the time that it last took to reach k-f
+     peers.
+   - It resets when the fast path gains bytes from peers, but not when it reads from the vault.
+   - A round that changed nothing is followed by a rest as long as the limit. If that round reached
+     fewer than k-f peers and no visit timed out, more time would not help, so the limit stays and
+     the rest is at most 30 s.
+5. **Read.** From the third lean period on, whatever polling brings, the peer reads all that
+   `budget` allows without credit. The level rises once those reads have ended and k-f peers have
+   had nothing better since.
+6. **Make room.** After five minutes in which visits connected but none gained anything or
+   completed, the peer closes the swarm's links. It then opens and closes them in turn, for twice as
+   long each time.
+
+A host has one slot for each member and serves them in turn, so no visitor can crowd out another.
+While the swarm is busy, all visitors together get a thirty-second of its peak rate, and up to an
+eighth as it slackens. Even an idle host gives only 4 KiB a second to those who have asked for
+everything twice in one visit. `ledger` keeps one vouched root for each piece, one bit for each
+voucher, and for each key one **dissent** from a root that has not been refuted.

@@ -1,7 +1,7 @@
 # Recipes
 
 5 January 2027. A changed file travels as copies from last night's version and literals, under zstd. All of it lies between the
-links and the core. Stands. [docs/design/deltas.md](../docs/design/deltas.md) says what it does, and has the figures on real data.
+links and the core. Stands. [docs/design/deltas.md](../docs/design/scheduling.md#deltas) says what it does, and has the figures on real data.
 
 ## The problem
 
@@ -80,3 +80,79 @@ Two peers on loopback, 8 GB with 1% new and the rest shifted, on a busy machine:
 - The simulator only shrinks pieces. It has no bases and no failed recipes, so the four attacks run on sockets alone.
 - What a peer serves is still counted in raw bytes, so on a night of recipes it overrates its uplink, and gives visitors more of it.
 - zstd's fastest level was the only one tried.
+
+## The rules in detail
+
+### What it gains
+
+These are the bytes sent between two peers for one whole copy, including TLS, as a percentage of the
+file's size. `bench/recipes.sh` measures them. The genomes are bacterial ones that Debian ships.
+
+| File, and its change | Size | rsync -z | mete |
+|---|--:|--:|--:|
+| FASTA, a genome inserted | 42.1 MB | 1.34% | 1.36% |
+| FASTA, a genome appended | 42.1 MB | 1.33% | 1.35% |
+| FASTA, a base changed on 1 line in 500 | 40.5 MB | 5.87% | 0.04% |
+| FASTA, a genome removed | 35.8 MB | 0.14% | 0.03% |
+| FASTQ (simulated reads), 1 in 100 removed | 8.7 MB | 4.67% | 0.11% |
+| FASTA, replaced by another strain | 2.9 MB | 31% | 15% |
+| FASTA, with no earlier copy | 42.1 MB | 32% | 34% |
+| BLAST database, appended to | 10.4 MB | 4.02% | 4.05% |
+| BWA `.pac`, rebuilt after the insertion | 10.4 MB | 68% | 61% |
+| BWA `.bwt`, likewise | 41.5 MB | 50% | 47% |
+| BWA `.sa`, likewise | 20.8 MB | 52% | 51% |
+| Bowtie 2 `.1.bt2`, likewise | 18.0 MB | 84% | 83% |
+| Bowtie 2 `.2.bt2`, likewise | 10.4 MB | 90% | 90% |
+| bgzip FASTA, likewise | 11.5 MB | 78% | 78% |
+
+A rebuilt index gains only what compression gives. A compressed file reuses only the part before its
+first change.
+
+### When it switches itself off
+
+- Bytes that look random are not compressed. A sample of 2 KB decides.
+- A peer that sends 100 MB/s stops compressing, except on its slow links. It never compresses more
+  than 64 MiB/s for every four cores.
+- After eight pieces in a row with no match in the base, the peer searches the base for fewer and
+  fewer pieces of that file, until it finds a match.
+- Pieces over 8 MiB, and pieces sent by the backstop, are always raw.
+
+### A missing, older or damaged base
+
+Peers do not say which base they have. If a delta does not produce the right root, the receiver asks
+for the piece again without the base, and then raw. Nobody is blamed. A neighbour at which most
+deltas fail is soon sent few of them. If the reader has no base, the first peer that has one encodes
+the delta.
+
+### What a liar can do
+
+The root covers the rebuilt bytes, so neither a delta nor a base is trusted, and no promise rests on
+them. A peer decodes only a piece that it asked for, at most twice for each request. A delta is
+shorter than its piece, inflates to little more than the piece, and reads at most three ranges of
+the base, each about a piece long. The base is opened read-only.
+
+A liar can send a correct delta that is as long as the piece. It is forwarded, and that piece then
+costs what it would in a first sync. `mete-lab adversary` plays the attacks `bomb`, `stray`, `pad`
+and `redo`.
+
+Under `--liars 0` members take each other's word, so a member forwards no delta of a follower's. It
+encodes its own.
+
+### Limits
+
+- A file is a base only if mete's record lists it with that size, and
+  [every current member was entitled to it](../docs/design/security.md#new-members-must-not-learn-the-previous-version). So
+  adding or rekeying a member together with a new version costs one sync without deltas, but no more
+  reads from the vault.
+- The base is the file of the same name in the output of `get`, or in an agent's current version. If the
+  seal has [runs](../docs/design/sources.md#changes-between-versions) for a large file, it is the old file from which most of them come. Any other file that was both renamed and changed is only compressed.
+- To find bytes that have moved in a file with no runs, a peer samples the base, at most 1 KiB in every eighth of a piece.
+  For 40 GB that takes 262,000 small reads and 9 MB of memory. Pieces wait one second for this
+  index. On a slow disk, pieces that have moved are sent whole until it is ready. No index is made
+  for a piece if a later piece of its file has stayed in place.
+- Deltas that wait to be forwarded take up to 256 MiB of disk, or 16 MiB if the disk is nearly full.
+  An evicted delta is encoded again if a peer asks for it.
+- When raw pieces follow a run of small deltas on slow links, the fleet may read some pieces twice.
+  One run at 8 Mbit/s read 1.18 copies.
+- The largest changed file that has been tried is 8 GB, and its peers peaked at 185 MiB of memory.
+- The base stays open, and keeps its disk space, for a minute after `done`.

@@ -57,3 +57,30 @@ unless its access is that of a new file.
 A model tester ran `chmod` under release a45b5564 and then upgraded. The rules were imported, but the agent's other versions stayed open, because they had
 no grants and the agent passed over every entry with none. Such an entry is now narrowed from the access that it has, as a hook's file is, and stays
 unrecorded. The test is `TestARuleClosesAKeptVersionThatHasNoGrants`.
+
+## The rules in detail
+
+[Permissions](../docs/permissions.md) gives the rules. Each copy has a table of *grants*, `granted` in its state
+folder. For each name it has what the umask and the folder handed down, the source's last mode, and the
+access that mete left. Whatever differs from that table becomes a line in `overrides`.
+
+- mete saves the overrides first, then changes the disk, and saves the table last. While a move is under way,
+  `granting` says that a read-only folder may have been made writable for it, so a kill leaves it read-only in the end.
+- If `overrides` is missing or empty, mete works it out again from the copy. If the table is lost, or the copy is from
+  a release that kept none, whatever is narrower than a new file becomes a line. The bits that the receipt of
+  release a45b5564 puts down to the source are left out.
+- A change can open something only if you make it in the version in use. In a version that `current` is just coming to,
+  and in a backup that `current` leads to, only closings count. A file that has been replaced, as from a backup,
+  overturns no line.
+- If the source stops giving modes, the last that it gave still hold.
+- If mete may not give a file its group, the group that the file gets instead has no access.
+- Change times decide two things, both about the top of a copy. A top that the source has closed opens with the source only if nothing
+  has touched it, since that may have been a `chmod` that changed no bit. A hook that adds a file to the folder counts as
+  touching it. And if you shut the top of a version after you have turned `current` from it, the other versions stay open.
+- A file that versions have shared by a hard link stays read-only in later versions, until you make it writable.
+- SELinux labels, other extended attributes, and the access lists of NFSv4 and macOS are not carried
+  over.
+- A hard link of your own to a file in the copy, as `cp -al` makes, keeps its mode. If the next copy
+  needs another mode, owner, group or access list for that file, it gets its own inode.
+- Root, or an owner who makes the file writable, can still write through a hard link to every
+  version that shares the file.

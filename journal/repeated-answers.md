@@ -62,3 +62,16 @@ many URLs, in tests that count requests. They now send `Content-Location`, and t
 - A request that confirms reads is the same each time. [real-clouds](real-clouds.md#connections) says how it keeps its connection.
 - If a refusal is repeated in place of a range, the server has billed one read that mete does not count.
 - A server that gives one client another's answer is no different from one that lies.
+
+## The rules in detail
+
+HTTP/1.1 matches answers to requests by their order, so a broken server's second copy of an answer
+would pass for the next one. For every vault that speaks HTTP, mete remembers what each connection has
+answered. If the status, size, ETag, time and first 16 KiB are those of an answer to another request,
+it closes the connection and asks again on a new one. No connection carries the same `HEAD` or
+listing twice, so one that recurs takes a new connection each time.
+
+On a sound server this costs extra requests where answers really are identical, as for empty folders.
+It costs no extra read, because no connection carries the same range of two files with the same size
+and ETag. So a tree whose files all have one size and one mtime takes a connection for each file, which
+more than doubles its time. A seal, or ETags that are hashes, avoid that.

@@ -1,6 +1,6 @@
 # A repository of releases
 
-[The design page](../docs/design/repository.md) has the format as it stands. This entry has the choices behind it.
+[The design page](../docs/design/sources.md#the-repository) has the format as it stands. This entry has the choices behind it.
 
 ## The problem
 
@@ -66,7 +66,7 @@ that reads use. Google takes parts in parallel only as objects that are then com
 ## Speed
 
 The goals were a first publish as fast as `rclone copy`, and one with 1% of a million files changed twice as fast as `rclone sync`.
-[The design page](../docs/design/repository.md#speed) has the results: five times as fast, and 2.1 times. The steps, each a single run on three shared cores:
+[The design page](repository.md#speed-beside-rclone) has the results: five times as fast, and 2.1 times. The steps, each a single run on three shared cores:
 
 | A million files of 2 kB | First | Later | `rclone sync` at the time |
 |---|--:|--:|--:|
@@ -117,3 +117,33 @@ And a private file is readable in a repository whose folder is open. That is onl
 - **The parts of a killed upload are not used again.** S3 and Azure can list them.
 - **The repository is listed in one stream.** With a million objects that is a thousand requests in a row. The 256 folders of `data/` could be listed side by side.
 - Not tried: any real cloud, NFS, and a publisher on macOS.
+
+## The rules in detail
+
+### Tests
+
+| Test in `internal/publish` | What it covers |
+|---|---|
+| `TestEveryStore` | One suite against memory, a folder, an S3 in the same process, and MinIO, versitygw, Azurite and fake-gcs-server where they are installed |
+| `TestEveryOrderOfTwoCommands` | Every order of the store calls of 14 pairs of commands, up to calls that do not conflict. The calls that one command makes side by side are taken in one order. `-tags full` does that for 11 pairs, and `-every-race` for all; otherwise the orders are random |
+| `TestManyCommandsAtOnceHarmNoListedRelease` | Eight commands in random orders |
+| `TestAFoldersSwapLosesNoWrite` | Every order of the file operations of two writers, and random orders of four |
+| `TestKillsAndPowerCutsAtEveryStepInAFolder` | A power cut at each operation, and a kill there with a power cut after the second run. Without `-tags full`, every third |
+| `TestFailuresAtEveryCallToABucket` | A kill, a refusal and a lost answer at each call. Without `-tags full`, every third |
+
+### Speed beside rclone
+
+`bench/publish.sh METE FILES BYTES [TARGET]` times `publish` against rclone 1.73, with 16 transfers each. These are seconds on three cores of a busy machine, with
+a warm page cache. A later run follows a change to 1% of the files, or to at least one. A range is of three runs, unless the row says otherwise.
+
+| Files | From, to | First `publish` | `rclone copy` | Later `publish` | `rclone sync` |
+|---|---|--:|--:|--:|--:|
+| A million of 2 kB (one first run) | ext4, tmpfs | 33 | 82 | 6.8–7.7 | 16.8–18.3 |
+| 200 of 4 MB | ext4, ext4 | 0.7–0.9 | 1.2 | 0.07–0.10 | 0.07–0.09 |
+| One of 800 MB | ext4, ext4 | 0.6–1.8 | 1.6 | 1.2–2.3 | 3.1–3.2 |
+| 20,000 of 2 kB (two runs) | tmpfs, versitygw | 0.6–0.7 | 20–21 | 0.3–0.4 | 9.4–11.7 |
+| 20 of 10 MB | tmpfs, versitygw | 0.64–0.74 | 0.88–0.90 | 0.3–0.4 | 0.15–0.22 |
+| 6 of 100 MB | tmpfs, MinIO | 1.6–1.7 | 1.6–1.7 | | |
+
+rclone's sync goes by sizes and mtimes, and it syncs no file to the disk. From tmpfs, as from any file system whose change times
+[prove nothing](../docs/releases.md#publish-a-release), each `publish` reads every file, so a later one takes time in proportion to the whole tree.

@@ -4,7 +4,7 @@
 
 A peer used to leave once it held every member's farewell. A farewell is signed, relayed and recorded, so it outlives the run that it speaks of:
 it may be last night's, from a disk or from a liar. And whoever missed the last one stayed for ever. [leaving.md](leaving.md) has the earlier rules,
-and [docs/design/leaving.md](../docs/design/leaving.md) the present ones.
+and [docs/design/leaving.md](../docs/design/protocol.md#leaving) the present ones.
 
 **The idea.** TLS says who is speaking, and that it is speaking now. So a peer leaves on each member's own *word*, given over a connection of this
 run. Words are never signed, relayed or recorded, and so cannot be replayed. Farewells remain, to say when it is worth calling.

@@ -1,7 +1,7 @@
 # Seats
 
 **The problem.** A roster cannot follow an autoscaler: each join was a new job, and needed a key and a file on every node.
-[docs/design/seats.md](../docs/design/seats.md) has the rules that let nodes choose members by themselves.
+[docs/design/seats.md](../docs/design/protocol.md#fleets-with-no-roster) has the rules that let nodes choose members by themselves.
 
 ## Choices
 
@@ -78,3 +78,70 @@ Tried again on top of that, and not kept:
 - A holder that deals its pieces among its followers, and calls itself thin, as a member of a roster does. With 18 seats that gave 1.28 to 1.46, and with 27 seats and churn 1.28 to 1.51, for 1.41 to 1.63.
   But the quiet nights of 27 among 72 went to 1.31 to 1.51. It is one line: set `dependent` on a holder's links to its zone's followers.
 - Two links in the zone for such a holder (2.10 to 2.29 with 9 seats), and feeding small zones from outside (the same range).
+
+## The rules in detail
+
+### Taking a seat
+
+1. Once a neighbour has sent its table of seats, a node that lacks data takes a vacant one at random.
+   It floods the seat, a term one higher than the last holder's, the time, its address and its place.
+   If N is 1, it waits at most 2 s for a neighbour.
+2. The higher term wins, and within a term the earlier time. Clocks only break ties, so they may be
+   wrong. The loser tries another seat. A node reads once it has sat for half a second. Where
+   word travels slowly it waits eight round trips, or twice as long as word of a rival has taken, up to half of `--patience`.
+3. Each holder raises a counter, and nodes ask their neighbours for the counters in turn. A seat is vacant if its counter has stood still
+   for `--patience`, and at least 2 s. A slow vault therefore unseats nobody. A node to which most seats are silent
+   may only be badly informed, so it waits up to twice as long.
+   A node that cannot read neither takes a seat nor raises its counter. That is so at `--max-reads`, or once its reads
+   have brought no chunk for a minute, or for `--patience` if that is longer. It keeps its seat until another takes it.
+4. Nodes with a whole copy raise one more counter, and answer with it alone. While that rises, no seat falls vacant and nobody spends credit.
+5. In a job's first few seconds, zones with under eight holders take seats from those that have most.
+
+Seats are not saved, and need no agreement. Two holders of one seat cost reads, and none costs time.
+
+A node is sent only the gossip that it asks for. Its first question on a link has digests of its
+table, so the answer has only the parts that differ. A node whose downlink is full asks its
+neighbours not to flood it, and spends about a quarter of its time waiting for answers.
+
+Nodes that enter by different `--join` addresses can form islands, each of which fills every seat.
+Every call therefore carries a sample of the caller's table, and a callee keeps the link if most of
+the holders differ. A node that others enter by also calls each of its own `--join` addresses, if
+there are at most eight, until it has reached them. A node that cannot find its fleet asks a node of
+`--join` every five seconds whom it has met, which works even if that one has not begun the job.
+
+A node of `--join` need not sync every dataset. For up to 256 that it lacks, it notes who has introduced itself, and refers
+later callers to them, `mete status` and `mete sync` too. It must have some dataset under the same secret.
+
+### The bill
+
+A node has 1.25 shares of credit for the job, however often it moves. Beyond that it may read only by
+the **halving rule**, which takes the gate's place:
+
+> A seated node that has stalled for 30 s, and lacks L pieces, may read ⌈(L+40)/N⌉ of them, picked at
+> random and recorded on disk. It may pick among those pieces again once it lacks at most half of them.
+
+So under any schedule, a node with no `--overdraft` reads at most about 3.25 shares and
+(1 + 40/N)·log₂ P pieces, of P in all. `mete plan --members M` prints the exact ceiling. Pieces that
+the disk loses, or whose file fails its checksum, come on top. A node that has never reported the
+role `member` reads no data.
+
+Nodes that start from an image of one disk have the same picks on record. So picks have a random name, which a
+host tells each visitor. A visitor that hears its own is a clone, or has been cloned, and begins with the credit and
+picks of a new node. Such a node has a second ceiling, though `--max-reads` still counts the reads on the image.
+A restart brings nothing new. Under a new `--members`, a node that has spent its credit reads again only once it has reached N members.
+
+The fleet reads at most k times that. With m far below k, each side of a partition can fill the seats
+and read a copy. A larger m, or a roster, bounds that.
+
+### Leaving
+
+A holder's partners are all whom it has seen in the 32 seats around its own. When it has finished it
+calls each, and keeps the call open until that one has too. It repeats a failed call every 5 s. A partner whose port has refused for 30 s is gone.
+Another program or fleet at its address counts as a refusal.
+One refusal is enough if this node has lost its seat, or the partner lost its own within 5 s. A
+silent one may be paused, so it is waited for without end: give `get` a `--linger` or `--timeout` where
+machines can vanish.
+
+Every node also stays for its neighbours [as for followers](followers.md#the-rules-in-detail).
+Nobody waits for a node that has never been seen. If it comes after all have left, it waits until N
+nodes are there, and they read the data again. Agents never leave.

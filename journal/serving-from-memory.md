@@ -49,3 +49,12 @@ The relay begins to read back after half a second, and mete when half of the dat
 ## A job beside mete
 Two threads shared two cores and a real disk with one of two peers, which fetched 3 GB. Hashing a cached set of 500 MB, they kept 83% and 85% of their rate, and all of their cache. None of the copy was ever cached.
 Reading the disk directly, they kept **75%**, in one run. mete does not lower its I/O priority.
+
+## The rules in detail
+
+In a fleet of up to 32, a share is a large part of the data. A member that read it first would leave
+its neighbours' uplinks idle, so it spreads its reads over four fifths of the job. It waits only
+while its neighbours have more to give.
+
+Up to five members on fast, short links go **abreast**. They pull in the same order, and read about
+16 MiB ahead of what the others have asked for, so that most pieces are served from memory.

@@ -1,7 +1,7 @@
 # Waits that shrink with the job
 
 **Decision:** under the crash and seal rules, the waits for silent and withholding peers shrink in proportion to a job of under 40 s.
-A guess that costs reads is mostly hastened only while the links are idle. [The design](../docs/design/links.md#short-jobs) has the rules.
+A guess that costs reads is mostly hastened only while the links are idle. [The design](short-jobs.md#the-rules-in-detail) has the rules.
 
 ## The problem
 
@@ -52,3 +52,22 @@ On a machine that other work kept full, d6c36691 took 2.36, 2.52 and 2.69. With 
 - Twelve peers in three regions, 80 ms apart, still take 2.2 floors under `withhold` and 2.6 under `all`, against 3.0 and 4.2 with fixed waits. A region may be left with
   two honest members, which must fetch most of the data from afar.
 - The checksum and quorum rules keep their fixed waits.
+
+## The rules in detail
+
+The usual waits suit a job of 40 s or more. Under the crash and seal rules they shrink in proportion
+to a shorter job, to an eighth at most. None falls below a few measured round trips, and whatever
+`--patience` has over its default is added. A peer estimates the job's length as the time so far
+plus the rest at its best rate, so the waits grow back if it stalls.
+
+| Wait | Usually | It shrinks if |
+|---|--:|---|
+| For a neighbour to answer, before its offers stop counting | 3 s | That link brings next to nothing |
+| For a silent member, at least | 2 s | Links carry over 20 MB/s, and 32 MiB have come. In the last 3 s, heartbeats then go to every neighbour at each tick |
+| For an offered piece, before reading it | 2 s | Members may lie |
+| Between two looks for members whose pieces do not come | 4 s | Members may lie, and either all are in one site or the links are idle |
+| Before more readers are presumed to have failed | 2 to 8 s | Peers may lie, and the links are idle |
+| Before fetching from another site what nobody imported | 2 s | The same |
+
+Links count as idle once they have brought under an eighth of their best rate for two ticks and two
+round trips. While they are busy, a missing piece may only be queued.

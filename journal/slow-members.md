@@ -1,6 +1,6 @@
 # Slow members, and when to read
 
-*This stands. [The design](../docs/design/speeds.md) has the rules.* Runs are the outside checks', on a busy machine. Each figure is one run.
+*This stands. [The design](../docs/design/scheduling.md#uneven-fleets) has the rules.* Runs are the outside checks', on a busy machine. Each figure is one run.
 
 ## The problem
 On `mixed-speeds`, links differ tenfold, and the fast peers took 4.1 to 4.5 floors at 991d55c. They waited for the slow ones to read their shares and send them out.
@@ -39,3 +39,81 @@ Chaining exports through a third region would even the uplinks out, and was not 
 In one zone neither the schedule nor going abreast gained time on full links. They are for the disk. Of 3.1 GB that each of four peers served, 1.9 to 4.3 was read back from it, counting any repeat of the last pass.
 Received pieces pushed a peer's own out of memory, though only those are wanted. Keeping those longer gave 1.0 to 2.3, with one peer at 5.6.
 Waiting for the neighbours to ask gave 0.4 to 1.4, against 0.7 to 2.4 beside it.
+
+## The rules for uneven fleets that grew from this
+
+### What a node measures
+
+Each heartbeat carries these, and goes out five times a second while speeds differ.
+
+| Measure | How it is found |
+|---|---|
+| Downlink | The best recent rate of bytes from neighbours and the vault. It sinks within seconds if the link slows down |
+| Queues | The least delay that heartbeats show over all links, each way. A node's own queue delays every link, and a neighbour's only one |
+| Full | The downlink has had a queue at its best rate. Until then the node may only be short of supply, and nobody treats it as slow |
+| Uplink | It is taken to match the downlink, until it has had a queue at a much lower rate. It is then **narrow** |
+| Due | How long the member needs to get its remaining reads out, by its rates from the vault and to its neighbours |
+
+One speed counts as higher than another from 1.4 times. A node keeps its limits in memory, and in
+`note-speeds` in the state folder, and starts the next job from them.
+
+### Fast nodes find each other
+
+The rings ignore speed, so members introduce their fastest neighbours to each other. A member adds up
+to twelve links, until four neighbours are as fast as it is and their uplinks together cover its
+downlink five times. A slow member adds one link to a faster one. An exporter moves to a faster
+importer when it hears of one.
+
+Where peers may lie the rings also ignore racks. A member then adds two rings within its rack, so that
+much of its traffic stays off the rack's uplink, and keeps all its other neighbours.
+
+### Faster neighbours are served first
+
+While a faster neighbour is asking for pieces, slower ones get what it leaves of 92% of the uplink.
+They have more time, and catch up once the fast nodes are done. Two kinds of piece never wait behind
+others: exports, and pieces that a member deals to its followers.
+
+### Queues stay short
+
+A queue in one direction delays the requests and acknowledgements on which the other depends.
+
+- A node with a narrow uplink sends below what the uplink carries, so that its own download runs at full speed.
+- A slower node narrows its windows while its downlink has a queue, and asks on fewer links. So does any node whose equal is falling behind.
+- A member whose reads are behind does the same, until the vault has the whole downlink.
+- Links to other regions get smaller windows while the downlink has a queue of over 30 ms.
+
+### Reads leave their reader in time
+
+The **horizon** is the time until the fastest node is four fifths done. Every piece should have left
+its reader by then.
+
+A member with a faster neighbour offers each of its reads to one such **carrier**, which sends it on
+to other neighbours and regions. If that takes half of the horizon, or the member's disk is its
+limit, neighbours ask it for nothing else unless they starve.
+
+Under the crash and seal rules, a member that is due after the horizon **delegates** reads, in small
+batches, to any neighbour that is due earlier, in any region.
+
+- A neighbour refuses if it would be later than the member that asks, or if its credit would not also cover its own duties.
+  It may hand reads on in turn.
+- A neighbour says that it is due later as its credit runs out, so the last credit goes to the latest members.
+- A member whose disk is busy delegates only once it holds under half of what a neighbour does.
+- In the last quarter of the job, a member that is very late also delegates reads that are under way, and pieces that it has not been able to send. Only these are paid for twice.
+- A batch is taken back if the helper becomes suspect, or if nobody offers the pieces soon after the horizon.
+- Whatever `--patience` has over its default is waited first.
+
+Under the checksum and quorum rules it matters who reads a piece, so reads stay where they are. The other rules on this page still apply.
+
+### Liars
+
+A neighbour counts as faster only if it has delivered pieces or was dialled by this node, and has kept
+its offers. A member delegates only to a neighbour that it dialled and that has delivered, and reads at
+most a quarter of a share for others. Members ignore what followers say of their speeds. A liar that
+misreports its speed can therefore cost time, and can shed its own reads, but cannot raise any
+member's ceiling.
+
+### Limits
+
+- Credit bounds how many reads can move. Where a few fast members would have to read nearly everything, they wait for the slow ones.
+- A thin uplink takes a second or two to find, in a node's first job.
+- Followers add no links for speed, and fast followers do not look for each other.

@@ -1,6 +1,6 @@
 # Scheduling by speed and deadline
 
-[Uneven fleets](../docs/design/speeds.md) describes the design. This entry says how it came about.
+[Uneven fleets](../docs/design/scheduling.md#uneven-fleets) describes the design. This entry says how it came about.
 
 ## The problem
 

@@ -65,3 +65,78 @@ One follower could set the fleet's cost, bill and last success to anything. Wher
 
 It could also fail `--wait`, by never being done. No viewer can tell it from an honest node with a full disk. Giving up on followers after a time, or once the members are done, would let
 `status --wait && analyse` run on nodes that lack the data. So the default still waits, and its error names the two ways on: `fleet deny`, and `--tolerate N`.
+
+## The rules in detail
+
+[Monitoring](../docs/monitoring.md) says how to use `mete status`. It needs no collector and
+no extra port, and nothing that it shows affects the sync. Peers are asked only while somebody is
+looking, and at most once every `--refresh`.
+
+- The job, and with it the number of peers that may lie, is taken from the majority of the roster.
+  Without a majority the page says so, and shows nobody as convicted.
+- A peer is shown as convicted when it has more accusers than there may be liars, since one of them
+  must then be honest.
+- Convicted peers are left out of all figures, and failed peers out of *Held*. It takes many liars
+  to move a median, so reuse is shown for the median peer.
+- If a peer is silent but no other peer suspects it, the fault may be on the viewer's side.
+- *Time left* extrapolates each peer's rate over the last 15 to 30 seconds, or over its whole run
+  when it is first asked.
+- A peer opens no HTTP port unless it has `--metrics`. That port holds 64 connections, and drops the
+  longest idle one to accept another. On Linux it also serves the usual `process_` metrics. Every
+  user of the machine can read a port on 127.0.0.1.
+
+`mete status` asks each peer at its roster port, and then the followers that those have met. The
+dataset is shown as the last part of its path, and its version as the ID in the middle of an agent's
+folder name. A peer that speaks another protocol is shown as astray, and never counts as done.
+
+### Waiting
+
+`--wait` succeeds only when all of these hold:
+
+- An agent has checked the vault since the command began, and is done with what it found. Where
+  peers may lie, that must be the agent whose key or certificate the command uses, or else more members than may lie.
+- The same holds for each mirror, which is each URL that some agent has for the data or its manifest. Where peers may lie and too few
+  members read a mirror to include an honest one, every agent that reads it must check. Mirrors behind one URL count as one.
+- The job is of the dataset and the roster that the command was given.
+- Every known node is done with that job and digest, and has found the same folders, links and permissions. With no roster, there are at least `--members`.
+  A convicted member counts if it reports just that, because one damaged read can convict an honest one.
+- Under `--release current`, every agent has acted on the same move of the pointer. The end of a roll-out changes no job, so the job alone would not show it.
+
+`--tolerate` waives the last two for so many nodes, members too. It never covers an agent whose check of the vault is needed.
+
+Where nodes may lie, an agent checks the vault ten times for viewers and followers' secrets, and then once a
+minute, or at each `--every` if that is sooner. For all other nodes together it checks three times, and then once in ten minutes.
+A wait can take that much longer.
+
+If every node is a `get`, `--wait` covers the version that they have. One that exits before it is seen done
+counts as silent, so give it `--linger`.
+
+### The web page
+
+`--web` and `--metrics` show the names of peers and of the dataset, followers' addresses, regions and
+progress, but no data, URL or credential. To prevent DNS rebinding, a request must name an IP
+address, `localhost`, the machine's host name or the host in the flag, or it gets status 421.
+
+### Followers
+
+Nobody has a list of the followers. Each node remembers up to 16,384 that it has heard from within an
+hour, and names 32 of them in its report. `mete status` asks those in turn, and asks members and
+the nodes of `--join` for their whole lists. In a large fleet it stretches `--refresh` to a
+millisecond for each follower.
+
+- Each follower introduces itself to four nodes every two minutes, and agents keep their lists across
+  a restart. One that a member names and that does not answer is silent, and `--wait` waits for it.
+  One whose port refuses is taken to have left.
+- A node calls a new follower back. If the port refuses, as behind NAT, the follower keeps the connection of its introduction open.
+  It is silent while that is so, and has left once its end has closed, whether it exited or was killed. A process holds up to 2,048 such connections.
+  If one breaks otherwise, as when its member restarts, the follower stays silent until more members than may lie have seen theirs close,
+  or until it has [not been heard from for an hour](../docs/known-issues.md#nodes-that-come-late-or-leave-early).
+- Where peers may lie, a digest is shown only once more members than may lie report it.
+- With a roster, only members decide the job, the digest and who is convicted.
+- Where followers may lie, the bill, the cost, the reuse and the last success are the members' alone.
+  The cost that followers report is shown apart, as `followers_cost`.
+- A follower that falsely says it is not done looks just like one that is not, so `--wait` waits for
+  it, unless `--tolerate` covers it. A mirror that only such nodes read is then not checked.
+- A follower that keeps a part is done when it has that part of the fleet's release. One that was given `--release NAME` is done when it has NAME.
+- A follower's place is its own word. Beyond the roster's zones, only the 64 most populous are shown,
+  and the rest are counted as `elsewhere`.

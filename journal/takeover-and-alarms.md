@@ -1,6 +1,6 @@
 # Small jobs and dead members: acting between ticks
 
-*This stands. [The design](../docs/design/links.md) has the rules.* Runs on sockets are the outside checks', on 7 cores of a busy machine.
+*This stands. [The design](../docs/design/scheduling.md) has the rules.* Runs on sockets are the outside checks', on 7 cores of a busy machine.
 
 ## The problem
 Three peers took 0.27 s for 1 MB, and nearly all of that was waiting: for the tick that starts the reads, and for one more at each hop.
@@ -37,3 +37,31 @@ Arrivals had been counted twice a second, which made their window an eighth long
 
 ## Left
 A machine that loses power refuses nothing, and still cost 2 s or more. [short-jobs](short-jobs.md) takes that up.
+
+## The rules in detail
+
+### Between ticks
+
+The core ticks ten times a second, which batches the small messages of a long job on slow links.
+It also sets an **alarm** when it has news, such as a piece to offer or a new neighbour, and does
+that work then. The alarm's delay starts at 1 ms. It grows by an eighth with each round that gains
+under 256 KiB, and shrinks with each that gains more. At 50 ms the ticks take over. So small jobs
+and fast links do not wait for a tick. The quorum rule still can, as batches of claims are rationed.
+
+### Dead and absent members
+
+A member is **probed** with one more call if a link that was dialled to it breaks, or its port refuses a call.
+If that is refused too, the member is suspect at once, and the next readers take over. The prober tells its
+neighbours, who make their own probes, so a liar cannot make a live member look dead. A neighbour
+whose word has been wrong eight times is ignored.
+
+The probe waits until all of these hold:
+
+- The rest of the job would take less than `--patience`, and a quarter of that time has passed.
+- Whatever `--patience` has over its default of 8 s has passed.
+- For a member that was never heard of, the neighbours have stopped starting: for 0.4 s, and for as
+  long as lay between the first start and the last.
+
+Refusals count only while at most f members refuse. A machine that is paused, cut off or powered
+down refuses nothing, and is suspected for its silence, after as long as the rest of the job would
+take. That wait is at least 2 s, or 0.5 s near the end of a [short job](short-jobs.md#the-rules-in-detail) on fast links.

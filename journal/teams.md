@@ -1,6 +1,6 @@
 # Teams, without lanes or waves
 
-2027-01-08. **Decision:** under the quorum rule, pieces share their first readers and nothing else. [The design](../docs/design/teams.md) has the argument.
+2027-01-08. **Decision:** under the quorum rule, pieces share their first readers and nothing else. [The design](../docs/design/security.md#teams) has the argument.
 
 ## The problem
 
@@ -63,3 +63,42 @@ The last column also has the pacing of claims, which landed in between.
 A run at half the rates did not start, as the lab ran out of open files, so it is not shown that the machine is the cause.
 
 A tree in which only some files have a hash has no teams. It would need a table for each kind of piece.
+
+## The rules in detail
+
+### How orders are made
+
+One shuffle of the roster is cut into teams of r peers. It is drawn from the
+[job's seed](../docs/design/security.md#assumptions-that-matter), so each night has new teams. The teams take turns
+at the pieces. A piece's order goes round its team, and continues with its **tail**: the piece's own
+shuffle of the roster, less the team. Peers that are left over are in no team, and read only in tails.
+
+A unanimous team settles a root. If a member is silent or lies, the quorum is a longer prefix of the
+order, as it is without teams. Each piece has its own tail, so that work is spread over the whole
+fleet.
+
+r is the smallest size at which the chance that some team is all liars is within 60% of the risk.
+A job has no teams in these cases:
+
+- Its members would read more than a peer does without teams, because too many are left over.
+- A quorum without teams is already ℓ+1 votes. Such a job takes no risk and needs no seed, and teams
+  do not change that.
+- Its rule is not the quorum rule. That includes a tree in which only some files have a trusted hash.
+
+### What they cost
+
+- An attacker who breaks into chosen machines after the seed is drawn needs 25 of them instead of 32.
+- Under `--trust-orders`, an attacker who can try out file names offline has about the same chance
+  with each name, but tests a name with one shuffle instead of one for each piece.
+- The ceiling is higher, because a scheduler that knows the teams can delay whole ones. The bound
+  supposes that it has done so to every team, so it is not tight.
+
+### Tests
+
+| Test | Shows |
+|---|---|
+| `quorum.TestTablesWithTeamsKeepTheRisk` | The sum in step 4, recounted in whole numbers |
+| `order.TestEveryOrderIsEquallyLikelyWithTeams` | Step 1 |
+| `ledger.TestTeamsCanBeForgedOnNoMoreNightsThanTheRiskAllows` | At a risk of 5%, how many real seeds let fixed liars settle a forgery in the real ledger |
+| `explore.TestSmallFleets`, with the twist `teams` | No wrong byte, overspending or standstill in any state of two teams and a peer that is left over |
+| `quorum.TestNoTeamIsUnluckierThanTheCeilingSupposes` | The ceiling's bound for each piece, against every set of faulty peers |

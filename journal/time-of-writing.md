@@ -40,3 +40,24 @@ The tester found two more costs, which dea0d410 does not have:
 - **midsync-reupload-strands-member,** which is [mended](bugs/midsync-reupload-strands-member.md). The same bytes, uploaded in mid-sync, acted as any new release does. A member that
   started after them had another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
 - [left-out-seal-rebuys-bucket](bugs/left-out-seal-rebuys-bucket.md), which is mended.
+
+## The rules in detail
+
+A gateway that serves a folder as S3 may keep an object's ETag when its file is overwritten. So outside
+AWS, an object's time of writing is part of its version, unless a seal or `--checksums` names its bytes.
+A new time makes a new job, in which the fleet reads the object again. A read that meets one stops the sync.
+A listing can lag, so unless an MD5 in its ETag checks an object, the time that it is served with counts.
+mete asks for that of the 16 largest such small objects, and of the rest if one differs from the listing.
+A peer also asks about the rest if a read shows such a difference, or if it waits beside peers with another job. It then moves to the job that has the served times.
+If no sum checks an object, a `HEAD` confirms each read of it, where the store allows that.
+A peer that finds such objects for the first time also waits two seconds, so that no later write can have the same time.
+If the store has also kept the old sum, the new bytes fail it: upload the object through the store, or add `--skip-weak-checksums`.
+
+Uploading the same bytes again therefore costs the fleet one copy, with a fresh count for
+`--max-reads`. So does moving to a bucket that has other times. Peers that read different buckets need
+a manifest, unless the buckets have the same times. None of this holds for AWS itself, whose ETags
+follow the content.
+
+A running `get` that meets a node with other times lists the vault again, and joins the new job if only
+times have moved. For a node that is not on the roster it does so only if enough readers are still
+running, and, if it is done, no follower is fetching from it.

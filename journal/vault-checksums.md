@@ -5,7 +5,7 @@ costs the fleet one more share, not each peer the file. This stands.**
 
 **Problem.** One bit flipped between S3 and one reader reached every peer, and all said done. Only a whole-object
 SHA-256 was ever checked, which awscli does not send unless asked. With a hash, the same bit failed that run and every later one,
-as the bad piece was on record as settled. [docs/design/checksums.md](../docs/design/checksums.md) says what happens now.
+as the bad piece was on record as settled. [docs/design/checksums.md](../docs/design/sources.md#vaults-without-a-seal) says what happens now.
 
 ## Choices
 
@@ -71,3 +71,90 @@ can still do this. It costs a failed run, which the next one mends.
 As one tree, and as the 16 larger objects one by one, every copy came out exact. Each single object cost 2.00 copies. Before, all 34 of those
 runs failed. This awscli cannot compute CRC32C or CRC64NVME, so the test hands it the values, which the server checks. SSE-KMS, SSE-C and
 uneven parts were tried only against made-up servers, and nothing against AWS.
+
+## The rules in detail
+
+### Which checksum is used
+
+mete checks every hash that you give, and the vault's SHA-256. Otherwise one checksum is enough. A
+CRC is preferred, because it can be combined piece by piece and needs no pass over the file. For an
+object that MinIO has compressed the ETag is preferred, because MinIO reports a wrong CRC for a copy
+of such an object.
+
+In an S3 tree mete spends no request on an object of up to 8 MiB. It presumes that the ETag is the
+object's MD5, and asks the store only if that fails. There are two exceptions: objects that were
+uploaded in parts and, where peers may lie, the 1,000 largest objects for which the listing shows a
+SHA-256. If it shows none, as MinIO's never does, the 1,000 largest are asked about if the largest
+upload in parts has one. An object that fits in one piece is checked by its reader alone. Under
+SSE-KMS, where the ETag is not an MD5, such an object costs its reader one `HEAD`, and a larger one
+costs each peer one.
+
+### Weak checksums
+
+A **weak** checksum, such as a CRC or an ETag, detects accidents but not forgery. It never chooses
+the rule and never settles a piece.
+
+- It is not part of the job's ID, so a peer whose mirror hides it still works with the rest. Where
+  nobody lies, the others send that peer the checksum before any piece, and it restarts the job with
+  it.
+- A `Repr-Digest` that comes only with reads counts as a weak checksum too. A file of up to 1 MiB that comes in one answer is
+  checked at once. For any other, the reader notes the digest and, where nobody lies, tells the others before any piece of the file.
+  Each peer restarts the job once, when it has every piece, to check them all. Where peers may lie, only the file's own readers check it.
+- `--skip-weak-checksums` is for a store that gets them wrong. Give it to all peers or to none,
+  because a peer that has it goes unchecked. Where files are read twice, adding it in mid-sync
+  [costs the unfinished files](facts.md#pieces-in-doubt).
+- A peer keeps a weak checksum that it has seen or been told, even if the vault stops showing it,
+  until the file has failed it. If the vault does not show that checksum to the next run, the peer
+  forgets it and fetches the file again. So the fleet finishes once a wrong checksum has been
+  corrected or removed.
+
+### After a mismatch
+
+mete checks the disk first. Then, once in a run, it reads again from the vault.
+
+| Rule | What is read again | Cost |
+|---|---|---|
+| Any, for a file of one piece | The file, by its reader, before anyone else sees it | That file |
+| crash, direct, or a fleet too small for one liar | The file, by the fleet, in a *second try* | Each peer's share of the file |
+| seal | The piece that differs from the seal | That piece |
+| checksum, quorum | The peer's own reads that are disputed or have no quorum | At most those pieces |
+
+If the checksum still fails, the run ends with exit code 1 and no output. If the whole fleet is run
+again, it reads the file once more. A peer that is run again alone fails at once, unless it has
+`--overdraft`. An agent doubles its wait after each failure. Rarely, a power cut at the start of a
+second try lets the damaged piece back in, which also takes another run.
+
+A peer that finds the checksum or the seal wrong logs that and emits a `failed` event. Before it blames
+a seal, it [asks the fleet](misled-peers.md#the-rules-in-detail). The
+others need its help to reach the same verdict, so it exits only when all of them have, or when
+`--linger` ends, but not before five seconds. An agent stays for at most ten times `--patience`, and
+then rests for as long. It times its next attempt by the clock, so that the whole fleet makes it
+together. An agent that is still in its last attempt misses that time, so with a short `--patience`
+and `--every` the agents can be out of step until their waits have grown longer than an attempt.
+
+Where peers may lie, two cases need an operator.
+
+- **A reader that has signed a damaged read cannot be told from a liar.**
+  [Reading twice](vault-checksums.md#the-rules-in-detail) prevents this. Otherwise the reader is convicted and counts
+  among the liars, and the others finish without it. It fails or waits, and `--overdraft` lets it
+  read the rest alone. A reader that has not signed its damaged read may wait too, because it takes
+  those who vouched for the true piece for liars. If every file has a hash, either reader
+  [finishes by itself](../docs/design/protocol.md#damaged-reads).
+- **Damage that a whole quorum saw alike stays settled,** as when it comes from a bad cache. Fix the
+  cache, and give a new `--seed`. The same applies to old data that was read under a new hash, if
+  the new data keeps the old ETag.
+
+### Files with no sum
+
+Over plain HTTP, only TCP's 16-bit checksum guards a read. So if the vault is on another machine,
+each chunk of a file with no checksum and no seal is read until two reads agree. Where peers may
+lie, a checksum avoids this only for a file of one piece. Pieces of a larger file are signed before
+its checksum can be tried, so they are read twice too. If you gave the checksum, a piece that was read only
+once is kept at once, but is reported as `saved` only when its file has matched.
+
+mete trusts HTTPS and loopback, unless a loopback URL redirects to plain HTTP on another machine. If
+such a redirect begins in mid-sync, the run stops. It cannot see what lies behind a proxy or a
+tunnel, so give `--read-twice always` if that is plain HTTP.
+
+An object whose ETag only looks like an MD5, as under SSE-KMS, is read twice as well, which
+`mete plan` cannot foresee. Damage that every read sees alike is found only by a checksum.

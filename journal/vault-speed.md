@@ -94,3 +94,83 @@ The first and second of two passes; the cores were far busier in the second.
 | 1,000 files from far nginx | 1.7; 1.1 | 0.90; 0.74 | Half is the listing: two walks and 1,000 HEADs |
 | `plan`, 10,000 files on far S3 | 1.9; 2.0 | 0.94; 1.25 | mete lists twice |
 | `seal` of 10,000 files from nginx | 2.6; 2.9 | 0.17; 0.45, from a local folder | 15,000 requests take 3 processor seconds |
+
+## The rules in detail
+
+### Long ranges
+
+In a large job, runs of up to 16 MiB of neighbouring pieces have the same first reader. Runs are
+shortened until each peer has at least 32. Every later rank is drawn piece by piece, so the load is as even as without runs, and a dead peer's work still scatters.
+A job in which any piece needs a quorum has no runs.
+
+Authorised pieces wait in a queue, where they take no memory and are not yet counted. A request takes
+the first piece and the neighbours that follow it. It fills one piece at a time, and hands each on
+before it starts the next. If it fails, the remaining pieces are read singly, from the first missing
+chunk. Ranges stay one piece long where each piece needs a second request, as when it is read twice
+or [confirmed](what-the-vault-says.md#the-rules-in-detail).
+
+### How much is asked for at once
+
+| Bound | Starts at | Follows | At most |
+|---|---|---|---|
+| The window of pieces | 2, or up to 16 for a lone peer | What the vault delivers in eight of its latencies, but in no less than 0.1 s and no more than about 0.75 s | 768 pieces, or a quarter of a share in a fleet |
+| Pieces that are being filled | The same | The window | 48 MiB |
+| Requests, for reads or for a listing | 16 | It rises while answers come promptly, and falls when they queue or fail | 256 |
+
+If a single piece takes longer than the window's time, the peer now and then tries twice as many
+requests. It keeps them if the rate rises by 40%, as it does when each connection is slow, and not
+when the vault throttles the reader.
+Under the quorum rule the window is at least a quarter as many pieces as a quorum has readers, because
+every quorum waits for its slowest reader.
+
+A pack takes one request for each file that the peer does not have. The files are read side by side,
+and each is saved even if an earlier one hangs.
+
+### What a kill costs
+
+A request is counted in full before it is sent, so the peer's count is never below the vault's. After
+a kill or a cut connection it can be above, by up to the window. Under `--max-reads` the window
+is therefore at most an eighth of the room above an even split of the data, or 4 MiB (2 to 16 pieces) if that is more.
+
+Syncs keep whatever has arrived of an unfinished piece. When the vault is fast they skip pieces that
+began less than 0.25 s ago, so that those are written only once.
+
+### Answers that are not as asked
+
+| The vault | The peer |
+|---|---|
+| Sends only the start of a range | Is charged for what was sent, and asks for the rest. For a minute it asks for no more whole chunks than fit in such an answer |
+| Sends the whole file | Hangs up, counts the whole file as read, and asks again. It stops if that is ignored too, or at the fourth such answer in a job |
+| Gives `Retry-After` | Waits that long, up to ten minutes, before it repeats the request |
+| Says in `RateLimit`, or its older forms, that the allowance is used up | Sends that host nothing until the allowance is renewed |
+| Denies one file to everyone | Stops, as [the others then do](change-found-by-others.md#the-rules-in-detail) |
+
+### Connections
+
+Connections are kept for a minute, or ten if they are never idle. If a request fails on a kept connection, all are
+replaced, since a NAT or a firewall forgets them together.
+
+A broken server may send an answer twice, and the copy must not confirm a later read. So a confirming request that has been made before is
+followed on its connection by a twin whose `If-Match` cannot hold. The answer counts only if the twin then gets a 412. One such pair confirms all the
+ranges of a file that have arrived. A new connection is still needed for each confirmation if the server redirects it or ignores `If-Match`,
+for each repeated poll, and for each of several files that have the same size and mtime.
+
+### Redirects and addresses
+
+Once a vault has redirected a read, the other ranges of a file wait for its first to be answered.
+They go straight to where that was redirected, for five minutes. If that URL
+fails or answers differently, the peer asks the vault again, and after three URLs in a row that were
+good only once it stops reusing them. Before `done`, it asks where each such file leads now, and stops
+if that has changed. It waits five seconds for the answer, since each read was held to its version anyway.
+
+A host's addresses are tried side by side, 250 ms apart. One that lost is tried last next time.
+
+### Listings
+
+A web server's folders are listed in parallel, and the second walk asks for all of them at once.
+
+An object store gives its keys a page at a time. After 16 pages, the peer guesses keys further on and
+lists up to 16 ranges side by side, for at most a quarter more requests. If the ranges do not join up
+exactly, or any key is out of order, it lists the prefix again from start to end.
+
+The measurements are in [vault-speed.md](vault-speed.md) and [vault-tail.md](vault-tail.md).

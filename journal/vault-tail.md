@@ -71,3 +71,33 @@ The next thing to try is whether a helper's answer waits behind its disk until t
 Under a load of about 500, a lone peer in `TestNoBadBlockInAFinishedCopysStateCostsAVaultRead` twice read 21 to 23 chunks for 15, and a quiet fleet in `TestPlanIsBorneOut` made
 1.12 times its forecast of requests. Repeats are the likely cause, though that was not shown. A peer that reads everything now makes none, since they took it past its ceiling.
 No peer makes any for ten seconds after its own timer has been late. The figures above were taken before those two rules.
+
+## The rules as first built
+
+### Slow requests
+
+A request that is far slower than the others is closed and made again, from its first missing chunk. All of these must hold:
+
+- It has taken eight times as long as the latest request, and as three quarters of the last sixteen, took to get as far. Time spent
+  waiting for the disk does not count.
+- It has waited 0.25 s for its first byte, or has been answered for a second. Both times double when a repeat turns out no quicker.
+- A request that began well after it has already ended. If nothing else is moving, one request at a time may be repeated without that
+  evidence. So a throttle or a full link, which slows all requests alike, causes next to no repeats.
+- The vault has not answered 429 or 503, or named a time to come back, in the last ten seconds. Nor has this machine been too busy to keep a timer to within 50 ms.
+- The peer has made no more than four repeats, plus one for every sixteen requests.
+- The budget agrees. A repeat is counted in full and [spends credit](../docs/design/protocol.md#the-bill), so the ceiling stays where it is. Under `--max-reads`
+  it must also leave room for the rest of that credit, or for the rest of the data if that is less.
+
+A peer that must read everything, because it is alone or under the direct rule, has no room under its ceiling and repeats no read early.
+Before any read has been answered, one that has waited a second is repeated on suspicion. Any other is repeated after 20 s of silence.
+
+Requests that read no chunk, such as listings and confirmations, follow the same rule with a history of their own. They need no credit and may always take a second.
+Each is repeated early only once, and a listing never on suspicion.
+
+### Outages
+
+Each failed request waits twice as long as before, from 0.1 s to 10 s. If the vault refused the connection or answered 5xx, and named no time to come
+back, one of the waiting requests tries sooner: about every twentieth of the time that the outage has lasted, and at most every 0.2 to 0.4 s.
+Each answer then wakes one more request, so the peer is back at full speed within a few round trips.
+While most of its requests are turned away, and for 3 s after, a member suspects no absent member and takes on nobody's reads. It hands on its own
+only once the others have shown that they can read. A 429, a `Retry-After` and a `RateLimit` are always waited out.

@@ -45,3 +45,80 @@ lie below a link. `TestAcceptedLinksStayInside` makes random trees of accepted l
 
 ## Wrong guess
 The first version took any fatal answer about a seal for "there is none". On Apache a seal written a moment before was then ignored without a word, as its ETag was still weak.
+
+## The rules in detail
+
+### Recognising an ETag that is only an mtime
+
+mete recognises such an ETag by its form, or because it spells the time in `Last-Modified`. It
+treats any other ETag in the same way if it comes with that header and not from an object store,
+however much it looks like a hash. It cannot recognise a hash of an mtime that the server never
+shows.
+
+An S3 ETag counts as a placeholder if it is short, regular or shared by objects of different sizes.
+The object's time is then part of its version. A constant ETag that looks random cannot be
+recognised on a single file, or in a tree whose files all have one size.
+
+### Caches
+
+mete believes no single answer.
+
+- **A `HEAD` must agree with the listing.** If it shows another time, or on S3 another ETag, mete
+  relists the tree for two minutes to let a cache catch up, and then fails. It also fails if a file
+  or folder is not found although three identical listings name it. An HTML index gives only minutes,
+  in a zone that it does not name. There a file counts as stale if the index is further ahead of it than of other files, by more than a change of the clocks explains.
+  With that index, or Caddy's, a stale file fails a `get` at once, unless it has a hash or you give `--allow mirror`. An agent waits.
+- **A read must agree with its request.** It must be as long as its range, and be encoded as the
+  file is. A size of 0 that no listing confirms is tested by requesting one byte.
+- **Every request that reads no data has `Cache-Control: no-cache`.** nginx's `proxy_cache` ignores
+  that header, so a tree's listings also have `mete-fresh=RANDOM` in the query. A listing that still
+  comes with an old `Age` is an error, although in mid-sync it is first retried for 20 s. A vault
+  with a slow clock makes every answer look old, which mete allows for once five answers in a row
+  have had the same `Age` and a later `Date`.
+- **`mete vault` repeats that query in each answer,** so a cache that ignores it is an error even if
+  it gives no `Age`.
+- **If the server refuses that query,** or the URL's own query may select the tree, mete also
+  requests the plain name. That answer counts only if it is the same or clearly comes from no cache,
+  which means that it has no `Age` and is not from nginx.
+- **If the server is up but fails every request with that query,** mete gives up after about two
+  minutes, or fifteen if the server stays silent, and suggests `--seal` or `--trust-cache`. A real
+  outage is waited out.
+
+With `--trust-cache`, mete requests only the plain name and believes the answer.
+
+### Files that are overwritten in place
+
+A file that is overwritten while it is being served could blend two versions in one answer. With no
+hash or seal, mete takes these precautions:
+
+- It does not read a file in the second in which it was written, because another write in that
+  second would keep the ETag.
+- It accepts a chunk only after a later `HEAD` shows the same ETag. One `HEAD` serves all the reads
+  of the file that arrived before it, and a slow read gets one each second.
+- lighttpd shows a write only at its next tick, so there that `HEAD` waits 1.2 s, and so does each listing.
+- nginx's `open_file_cache` hides such a write from `HEAD`, so a listing of the file's folder must
+  agree too, wherever a redirect leads.
+- In a tree on nginx, that listing shows the very time and size that the ETag is made of. If it
+  bypasses caches and the file is not redirected, it replaces the `HEAD`s, so one request confirms all
+  of a pack's files in one folder.
+- A folder of over 1,000 files is listed in this way only if that spares a `HEAD` for every 100
+  entries, and never past 50,000. Otherwise each small file gets its `HEAD`, and the folder is listed
+  once, before `done`. If the files are redirected away from their folder, it is listed for each read,
+  and 5,000 such files took 369 MB of listings.
+- A single file that is served although its folder's listing lacks it is given two minutes to leave
+  the cache.
+
+A file that no listing covers [can still blend](bugs/cached-overwrite-blends.md) behind
+that cache, so publish by renaming.
+
+### Odd servers
+
+- A server that hangs up on names that start with a dot, as nginx does for `return 444`, looks as if
+  it were down. With `--allow hang-up`, or `--skip-denied-links` for `mete seal`, the hang-up
+  counts as a denial.
+- A server that follows a link back to a parent folder has an endless listing, which is an error.
+- Bytes are kept as they are sent, so a `Content-Encoding` that the server insists on is not undone.
+- An index file that holds `[]` is refused. One that holds a well-formed listing is taken for its
+  folder's listing.
+- A single file that is served as `text/html` without an extension like `.html` or `.xhtml` is
+  taken for a maintenance page. It is refused unless you give a hash, a seal or `--allow web-page`.

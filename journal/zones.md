@@ -110,3 +110,36 @@ These are from 32 idle cores, with 991d55c and 8bc476d in turn, on the same thre
 | Copies between regions | 2.30, 2.16, 2.16 | 2.18, 2.18, 2.17 |
 
 In racks, one run of 8bc476d took 1.08 floors, with 8.47 copies between zones.
+
+## The rules in detail
+
+The peers of a rack, or of a zone without racks, form a few seeded rings, and each dials the next
+peer that answers. All peers
+therefore have about the same number of links, however many are dead. A neighbour that gives little
+is skipped, but keeps its link until the ring has another. Half of a peer's inbound slots are
+reserved for the peers whose rings reach it soonest, which nobody can choose.
+
+Each peer dials one **importer** in every other region and offers it only the pieces that it read
+itself, so a piece crosses to each region about once. An importer may be slow or dead. So a peer that
+is hungry, or is past half-way with under 4 s of supply left nearby, asks its distant neighbours for
+all their offers. If a piece is then offered only there for 2 s, more and more of the region's peers
+fetch it. The offers of a nearby member that is over 1.5 s behind do not count.
+
+Where peers may lie, nearby offers take precedence over those of a distant finished neighbour only
+until the peer has received nothing from them for 5 s. A finished peer that calls a silent one stays
+until that one is done too.
+
+Where no peer may lie, zones and racks count too ([why](zones.md)):
+
+- A region of 64 peers or more is split into **sites**, unless it is under a sixteenth of the fleet.
+  Each zone with 16 peers and a sixteenth of the region is a site, and smaller zones join the
+  largest. A peer also dials an importer in every other site of its region, and offers it what it
+  read and what it imported from other regions.
+- One more ring joins the racks of a zone, and another the zones of a site. Their links are asked
+  only for what no nearer neighbour offers. A rack of under 8 counts as unnamed. A peer that runs out
+  of neighbours in its rack takes them from its zone.
+
+Requests are pipelined, rarest piece first, and hedged at the tail. Where peers may lie, a neighbour
+is served at once up to twice what it has given, and all who take more share a small budget. That
+limit is lifted once the peer is done and either no requester has credit left or the peer was fed
+too little to measure its uplink.

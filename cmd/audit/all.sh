@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The whole audit of the working tree; see docs/design/promises.md. It needs Linux, about
+# The whole audit of the working tree; see cmd/audit/README.md. It needs Linux, about
 # 30 GB of memory, iproute2, and leave to make a user namespace. In that it mounts small
 # disks, and has a network of its own, so that its ports clash with nothing.
 # Power cuts, rot beneath the file system and the meter of a path also need root, loop devices,

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Promise is one of those in docs/design/promises.md.
+// A Promise is one of those in cmd/audit/README.md.
 type Promise string
 
 // The promises that a record can break.

@@ -1,7 +1,7 @@
 // Package audit holds mete to its promises from the outside. It runs the shipped
 // program under faults, writes down all that goes in and comes out, and checks
 // that record afterwards. It imports nothing of mete, so that no mistake can be
-// made on both sides at once. docs/design/promises.md lists what it checks.
+// made on both sides at once. cmd/audit/README.md lists what it checks.
 //
 //	record.go     what is written down
 //	check.go      the promises, as tests of a record

@@ -2,7 +2,7 @@ package background
 
 import "sync/atomic"
 
-// The process has one budget for memory, however many jobs it runs. See docs/design/datasets.md.
+// The process has one budget for memory, however many jobs it runs. See journal/one-budget.md.
 //
 // Buffers for data on its way take what they need from one pool. Caches of pieces get what is left
 // of the promised peak once the live heap has been measured, so they also give way to all that no pool counts.

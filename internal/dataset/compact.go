@@ -17,7 +17,7 @@ import (
 )
 
 // A tree may have millions of files, and a process has several lists of them at once: tonight's listing, and the records
-// of earlier jobs. Those are mostly alike, so this file lets them share their memory. See docs/design/listings.md.
+// of earlier jobs. Those are mostly alike, so this file lets them share their memory. See journal/many-files-memory.md.
 
 // Fields shows a spool.Coder all of a file. Job records are stored in this form.
 func (f *File) Fields(c *spool.Coder) {

@@ -21,7 +21,7 @@ import (
 
 func TestEveryRelativeLinkResolves(t *testing.T) {
 	t.Parallel()
-	for _, link := range brokenLinks(t, os.DirFS("../.."), "README.md", "CHANGELOG.md", "docs", "scenarios", "journal") {
+	for _, link := range brokenLinks(t, os.DirFS("../.."), "README.md", "CHANGELOG.md", "docs", "scenarios", "journal", "cmd/audit") {
 		t.Error(link)
 	}
 }

@@ -3,7 +3,7 @@
 // It wraps a source, and changes only who makes the requests of List. A node asks one of a few listers, which answers
 // with a listing that it began after the question arrived. That is as fresh as the node's own would have been, whatever
 // the clocks and the delays. Everything that judges a listing runs above this package, on every node.
-// docs/design/shared-listings.md has the argument.
+// docs/design/sources.md has the argument.
 //
 //	listshare.go  chooses between asking and listing
 //	get.go        opens the port of a node that has no job yet

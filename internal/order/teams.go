@@ -3,7 +3,7 @@ package order
 import "slices"
 
 // Teams let many pieces share their first readers, so that a quorum of those readers takes its risk
-// once for each team and not once for each piece. docs/design/teams.md has the argument.
+// once for each team and not once for each piece. docs/design/security.md has the argument.
 //
 // One shuffle lines the fleet up, and each run of so many peers is a team. The teams take turns at
 // the pieces. A piece's order goes round its team, and then on through the piece's own draws. Those

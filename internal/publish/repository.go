@@ -1,5 +1,5 @@
 // Package publish changes a repository: it publishes a release, moves the pointer, and forgets a release.
-// Package repo has the format, and docs/design/repository.md says why these steps are safe.
+// Package repo has the format, and docs/design/sources.md says why these steps are safe.
 //
 // Every change takes effect by one conditional write of the pointer, and no command holds a lock or goes by a clock.
 // Two rules keep a deletion away from any listed release, however late it arrives:

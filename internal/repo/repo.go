@@ -1,5 +1,5 @@
 // Package repo defines a repository of releases, and reads one as a node does. Package publish writes one.
-// docs/design/repository.md has the format, which is stored data: every later mete must read it.
+// docs/design/sources.md has the format, which is stored data: every later mete must read it.
 //
 // A repository has one file that is ever rewritten, the pointer. Every other object is written once, under a Key that names its
 // content, so a reader sees one whole release whatever a cache has kept.

@@ -20,7 +20,7 @@ import (
 const (
 	port          = ":7946"
 	lookUpEvery   = 30 * time.Second
-	followersHold = time.Hour // as docs/design/followers.md promises
+	followersHold = time.Hour // as docs/design/protocol.md promises
 )
 
 // Stranded is the Excuse of a follower that has not finished.

@@ -65,7 +65,7 @@ func (p *process) checkSeated(effect step.Effect) {
 	}
 }
 
-// halvingChunks is what docs/design/seats.md allows beyond the credit, for each time that a node has lacked
+// halvingChunks is what docs/design/protocol.md allows beyond the credit, for each time that a node has lacked
 // pieces afresh: two shares, and (1 + 40/N) log₂ P pieces. A share is counted in whole pieces here.
 func (p *process) halvingChunks() float64 {
 	j, b, pieces := p.w.Job, &p.host.record.budget, 0.0

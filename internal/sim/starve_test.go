@@ -12,7 +12,7 @@ import (
 func manyPieces(seed uint64, peers int) Config {
 	c := Quiet(seed, job.Seal, peers, 0)
 	c.Files[0].Size, c.ChunkSize, c.PieceChunks, c.Brief = 2_000_000, 1000, 1, true
-	c.LinkRate, c.VaultRate, c.Limit = 100_000, 100, 3*time.Minute // the allowance that docs/design/promises.md states
+	c.LinkRate, c.VaultRate, c.Limit = 100_000, 100, 3*time.Minute // the allowance that cmd/audit/README.md states
 	return c
 }
 

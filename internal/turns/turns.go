@@ -2,7 +2,7 @@
 //
 // Syncs that all run at once each take the link for their own, and all end late. So a dataset waits while those before
 // it have enough left to keep the link busy. The order only advises: a dataset that hangs soon stops counting, and one
-// that other nodes have begun goes at once, so that they do not take this node for dead. See docs/design/datasets.md.
+// that other nodes have begun goes at once, so that they do not take this node for dead. See docs/design/scheduling.md.
 package turns
 
 import (

@@ -6,7 +6,7 @@
 
 **Cause.** Each piece was read back a moment after it was written, which the page cache answered. There was no later read.
 
-**Fix.** See [the last pass](../../docs/design/verification.md#the-last-pass). It comes after the sync and before the copy is published. What is wrong is
+**Fix.** See [the last pass](../../docs/design/storage.md#the-last-pass). It comes after the sync and before the copy is published. What is wrong is
 fetched again, and its file is read again. A piece that it has condemned is not believed from the cache, nor passed over as being in a clone
 already.
 

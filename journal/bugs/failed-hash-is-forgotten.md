@@ -7,7 +7,7 @@ It said done with that byte. So it did after a weak sum, if a wrong command came
 
 **Cause.** Only a note of weak sums knew of a failure, and the next command wrote that note anew. This was the fourth bug of its kind, each mended for its own case.
 
-**Fix.** One rule now covers them all: [the rule for pieces in doubt](../../docs/design/reuse.md#pieces-in-doubt), in `replica/unchecked.go`. A job's own journal says which files have failed. A job with no sum takes such a file
+**Fix.** One rule now covers them all: [the rule for pieces in doubt](../facts.md#pieces-in-doubt), in `replica/unchecked.go`. A job's own journal says which files have failed. A job with no sum takes such a file
 only if it is whole and matches the donor's sum. Any whole file is tried so, as earlier releases kept no such record.
 
 **Cost.** To take away a wrong hash, where it could be corrected, costs its file again. The journal has a new kind of record, which earlier releases pass over.

@@ -5,7 +5,7 @@ No wrong copy was called done. 0790001 fails the first such run as well. With cr
 
 **Found by.** A developer, as kin of [renewed-hash-convicts-fleet](renewed-hash-convicts-fleet.md).
 
-**Cause.** The stopped job had no hash, so nothing shows that the file has changed, and its pieces are not [in doubt](../../docs/design/reuse.md#pieces-in-doubt). The next job takes them as settled, and signs the old bytes.
+**Cause.** The stopped job had no hash, so nothing shows that the file has changed, and its pieces are not [in doubt](../facts.md#pieces-in-doubt). The next job takes them as settled, and signs the old bytes.
 
 So does a job whose hash came first, if its data comes in mid-run.
 

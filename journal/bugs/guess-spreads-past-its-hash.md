@@ -8,7 +8,7 @@ The second had `--checksums` and a new member, and was stopped too. The third ha
 **Cause.** [An earlier fix](dropped-seal-rebuys-copy.md) tries part of a file of the same name and size against a new hash. Where nobody lies, those pieces are settled and offered at once.
 Only the peer that guessed marked the file as one that needs its hash.
 
-**Fix.** The mark now goes to every peer ahead of any piece, as the mark for single reads does. It is one more of the [doubts](../../docs/design/reuse.md#pieces-in-doubt), in place of a special case in the pairing of files.
+**Fix.** The mark now goes to every peer ahead of any piece, as the mark for single reads does. It is one more of the [doubts](../facts.md#pieces-in-doubt), in place of a special case in the pairing of files.
 So the dropped hash can still clear it, and it spares each peer's own reads.
 
 **Cost.** A peer that has only heard the mark doubts all files that have a hash, and not just the one. That matters only if the hashes are then dropped in mid-sync.

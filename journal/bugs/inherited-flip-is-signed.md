@@ -6,7 +6,7 @@
 
 **Cause.** Any sum of the new job's was thought to guard the piece, but where peers may lie it comes after the signature.
 
-**Fix.** By [the rule for pieces in doubt](../../docs/design/reuse.md#pieces-in-doubt) such a piece is provisional, or is not taken if the file has no trusted hash.
+**Fix.** By [the rule for pieces in doubt](../facts.md#pieces-in-doubt) such a piece is provisional, or is not taken if the file has no trusted hash.
 
 **Cost.** A second reader may read it too.
 

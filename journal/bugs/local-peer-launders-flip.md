@@ -5,7 +5,7 @@ The three remote peers let go of their unchecked pieces. The fourth kept its own
 
 **Found by.** A tester of the core.
 
-**Cause.** Whether a piece was [in doubt](../../docs/design/reuse.md#pieces-in-doubt) went by this peer's way to the vault, as it is now. But others had read most of them, and the way may have changed.
+**Cause.** Whether a piece was [in doubt](../facts.md#pieces-in-doubt) went by this peer's way to the vault, as it is now. But others had read most of them, and the way may have changed.
 
 **Fix.** A peer that reads once what it would otherwise read twice marks the job's record as exposed. It says so first on each link, and whoever hears that marks its own and says so too. The mark passes to a job that inherits unfinished work.
 It travels as a `Sums` that has `More` and no list, which earlier builds take for a question.

@@ -7,7 +7,7 @@ digest, though the file failed its SHA-256.
 
 **Cause.** A file whose stamp stood was not read again, and rot changes no stamp.
 
-**Fix.** Every run makes [the last pass](../../docs/design/verification.md#the-last-pass): it reads each byte from the disk itself and holds it to its root,
+**Fix.** Every run makes [the last pass](../../docs/design/storage.md#the-last-pass): it reads each byte from the disk itself and holds it to its root,
 before it publishes, says `done` or takes leave. A kept file is also read so before its pieces are called saved. The stamp now spares only
 the digest and the checksum, so the code that noted rot for the next run is gone. `--rehash` still works those two out afresh.
 

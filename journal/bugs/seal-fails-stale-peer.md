@@ -8,7 +8,7 @@
 
 **First fix.** If every file had a hash too, such a member waited for the fleet's copy, but only until a standstill of 30 s. So a vault outage or a restart of the others still failed it, and a seat's holder failed at once.
 
-**Fix.** Under any seal, with a roster or with seats, the member complains, stops reading, and takes the piece from its fleet. [The complaints of others](../../docs/design/misled-peers.md#under-a-seal) decide whether the seal is wrong.
+**Fix.** Under any seal, with a roster or with seats, the member complains, stops reading, and takes the piece from its fleet. [The complaints of others](../misled-peers.md#the-rules-in-detail) decide whether the seal is wrong.
 Only complaints of this run count, since the reports on record outlive the fault that caused them.
 3,000 new simulated nights kept every promise: 2,300 with stale members, seats or followers, and 700 with a wrong seal. So did 1,500 more after the last changes. A stale member failed a right seal in two of all those, both of which had several stale members.
 

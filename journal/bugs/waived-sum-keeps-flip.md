@@ -6,7 +6,7 @@
 
 **Cause.** A weak sum is no part of a job's name, so the store was resumed as it stood.
 
-**Fix.** A job that has lost a sum which its pieces wait for is put by, and begins again as its own heir, under [the rule for pieces in doubt](../../docs/design/reuse.md#pieces-in-doubt).
+**Fix.** A job that has lost a sum which its pieces wait for is put by, and begins again as its own heir, under [the rule for pieces in doubt](../facts.md#pieces-in-doubt).
 
 **Cost.** Where reads are made twice, the flag costs the files that had a weak sum and were unfinished or had failed it. Elsewhere it costs nothing, as before.
 

@@ -13,7 +13,7 @@ import (
 // An honest reader contradicts the forger, gossip finds the forgery, and only that piece moves again.
 //
 // Nobody is replaced in a pass. A silent peer may yet sign a forgery, so that would
-// not shorten the longest run of liars. docs/design/passes.md has the bill.
+// not shorten the longest run of liars. docs/design/scheduling.md has the bill.
 type passes struct {
 	beside int // passes over the files whose checksum has yet to be tried
 	pass   int // and over those that have failed it; never fewer

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// A Sharer is a backend whose listings one node can make for another. See docs/design/shared-listings.md.
+// A Sharer is a backend whose listings one node can make for another. See docs/design/sources.md.
 type Sharer interface {
 	// Scope names the tree, and every setting that bears on how it is listed. It has no credentials.
 	Scope() string
