@@ -98,13 +98,14 @@ func TestTheRecipesForStageWorkAsWritten(t *testing.T) {
 	}
 }
 
-func TestTheRecipeForAnEnvironmentWorksAsWritten(t *testing.T) {
-	r := newReader(t, "/shared", "$HOME/shared", "/scratch", "$HOME/scratch")
+func TestTheRecipesForSlurmWorkAsWritten(t *testing.T) {
+	r := newReader(t, "s3://archive", "$HOME/shared", "/shared", "$HOME/shared", "/scratch", "$HOME/scratch")
 	r.on("head", "export METE_HOSTS=127.0.0.1", `printf '#!/bin/sh\nexec sh "$@"' >srun; chmod +x srun; PATH=$HOME:$PATH`,
 		`micromamba() { mkdir -p /shared/env/bin; echo "echo $RELEASE >\$0.pyc" >/shared/env/bin/python; }`)
 	for _, release := range []string{"first", "second"} {
 		r.on("head", "RELEASE="+release, r.quote("stage.md", "micromamba create"), "grep $RELEASE /scratch/env/bin/python.pyc", `test "$(ls /scratch)" = env`)
 	}
+	r.on("head", publishes("shared/grch38", 1), `echo 'test -e "$1/SHA256SUMS" && touch analysed' >analyse`, r.quote("stage.md", "#SBATCH"), "test -e analysed")
 }
 
 func TestTheFirstCopyWorksAsWritten(t *testing.T) {
