@@ -19,6 +19,9 @@ func main() {
 	root.Example = "  mete-lab run scenarios/smoke.json\n  mete-lab sim --count 10000"
 	for _, cmd := range root.Commands() {
 		cmd.Hidden = true // mete's own commands stay, for the lab's honest peers to run
+		if cmd.Name() == "agent" {
+			addTimeline(cmd)
+		}
 	}
 	for _, command := range commands {
 		root.AddCommand(command())

@@ -143,7 +143,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 			terms.Manifests.Access.Dial = network.DialContext
 		}
 	})
-	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Began: time.Now()}
+	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Began: time.Now(), TestHooks: systemOf(ctx).Hooks}
 	cfg.Overdraft, cfg.OverdraftAfter = int64(p.overdraft.chunks), p.overdraft.after
 	cfg.Rehash, cfg.Scrub, terms.MaxReads = p.rehash, p.scrub, p.maxReads
 	terms.Meter, cfg.RegionalCopy, cfg.Policy.Reuse = &p.meter, p.regionalCopy, reuse

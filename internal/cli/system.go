@@ -7,6 +7,7 @@ import (
 	"os/signal"
 
 	"mete/internal/mesh"
+	"mete/internal/node"
 	"mete/internal/source"
 )
 
@@ -17,6 +18,8 @@ type System struct {
 	Transport mesh.Transport
 	// Notify relays a signal to c until stop is called.
 	Notify func(c chan<- os.Signal, sig os.Signal) (stop func())
+	// Hooks are given to every node that the command starts.
+	Hooks node.TestHooks
 }
 
 func operatingSystem() System {
@@ -42,4 +45,11 @@ func systemOf(ctx context.Context) System {
 		return s
 	}
 	return operatingSystem()
+}
+
+// WithHooks returns a command's context in which every node gets these hooks.
+func WithHooks(ctx context.Context, hooks node.TestHooks) context.Context {
+	s := systemOf(ctx)
+	s.Hooks = hooks
+	return context.WithValue(ctx, systemKey{}, s)
 }
