@@ -6,3 +6,81 @@ No large fleet has run with real piece sizes, a disk for each node, and uneven l
 and the links add up to 150 Gbit/s. On such a fleet, how far from its floor is each node on a first night, on a night with 1% changed, and in a rollback?
 In which phase is the rest spent, and what does the node wait for there? What changes when a fifth of the nodes lose power at the peak, some are slowed,
 and a region is cut off? How do a45b5564 and libtorrent fare on the same machines?
+
+## The fleet
+
+**This is 192 nodes and 3 GB, where the nightly sync that mete is meant for has 800 nodes and 40 GB.** We could borrow at most 200 machines, and the disk that can lose power holds 8 GB, which must take
+two versions and a twin. Each node is a virtual machine with 2 AMD EPYC cores, 8 GiB and its own ext4 disk. There are three regions of 64, with round trips of 60, 80 and 140 ms, and BBR.
+One `mete vault` with 8 cores stands in the first region. It serves a repository from `mete publish`, and lets each reader have 20 MB/s. The agents run with `--release current --hard-links`, and otherwise with the defaults.
+
+| Class | Nodes | Link, Mbit/s | Disk, MiB/s | Floor of a first night, s | Floor of a later night, s |
+|---|--:|--:|--:|--:|--:|
+| Fast | 78 | 700 | 250 | 34.3 | 11.4 |
+| Medium | 39 | 500 | 125 | 48.0 | 22.9 |
+| Slower | 27 | 450 | 125 | 53.3 | 22.9 |
+| Slow disk | 30 | 700 | 50 | 57.2 | 57.2 |
+| Thin link | 18 | 250 | 100 | 96.0 | 28.6 |
+
+A link's cap holds each way. A disk has the same cap for reads as for writes, and 3,000 operations a second for each.
+
+The release is random data in 60 large files and 1,000 small ones, which makes 12,685 pieces of 240 kB. The largest file has 28% of the bytes. A changed night overwrites it in twenty places,
+and replaces one large file and ten small ones, which is 1% of the bytes in all. The first such night finds no twin of the largest file, and the second does.
+Between nights the caps are lifted, so that idle work ends in seconds. Each copy is then hashed from the disk with SHA-256, and dropped from the page cache.
+
+The faulty night is a first night. After 15 s the 39 medium nodes lose power for 42 s, one whole region is cut off from the others and from the vault for 21 s, and 12 fast nodes
+fall to 50 Mbit/s and 10 MiB/s for 50 s. The 94 other nodes are the healthy ones.
+
+## How it is counted
+
+`bench/nights.py` plays the nights, and `bench/nights-report.py` makes the figures. All times run from the move of the pointer.
+
+**The limit.** A node must receive and write every new byte, and read every byte back. Its *floor* is the longest of those three at its caps, as if they overlapped fully.
+The fleet's uplinks can supply all nodes at their floors if data is a fluid, and a share of the vault takes 0.8 s, so neither raises the limit. The floor leaves out the processors.
+The links are tunnels that run on the nodes' own cores, and cost about 40 core-seconds in a first night, of the 69 that a fast node has within its floor. The hosts withheld about 10 more.
+
+**The phases.** The vault's meter shows when a node *noticed* the release and asked for its seal. It has *resolved* when its job starts, which includes taking over what the last version has.
+`mete-lab agent --timeline` gives the end of its *vault reads*, the end of the *exchange*, and the time of each request. The events `done` and `switched` end the *read-back* and the *switch*.
+
+**What a node was doing.** Twice a second we read the kernel's counters for the processors, the link each way and the disk. The busiest of those gets the share of that half second for which it was in use.
+The rest counts as waiting, for whatever the timeline shows to be outstanding. So "on disk" includes reads that were not needed.
+
+## The first table
+
+mete is 0fea387b. Each night ran once. **All 960 copies were exact.** Cells with three times give the seconds until half, 90% and all of the healthy nodes had finished.
+
+| | First night | 1% changed, no twin | 1% changed, with a twin | Rollback | First night with faults |
+|---|--:|--:|--:|--:|--:|
+| **The limit** | 48, 57, 96 | 23, 57, 57 | 23, 57, 57 | 23, 57, 57 | 53, 96, 96 |
+| Noticing | 1.1, 1.3, 1.4 | 1.1, 1.3, 1.4 | 0.9, 1.4, 1.6 | 1.0, 1.1, 1.4 | 1.1, 1.5, 1.5 |
+| Resolving | 1.2, 1.5, 1.7 | 14, 34, 34 | 15, 35, 49 | 24, 58, 59 | 1.3, 1.7, 1.8 |
+| Vault reads | 7.6, 16, 57 | 18, 34, 46 | 18, 35, 49 | None | 25, 44, 55 |
+| Exchange | 66, 87, 125 | 47, 49, 51 | 34, 76, 80 | None | 67, 115, 120 |
+| Read-back | 69, 103, 128 | 47, 92, 92 | 48, 118, 120 | 24, 59, 59 | 72, 121, 127 |
+| **Switch** | 69, 103, 128 | 47, 92, 92 | 48, 118, 120 | 24, 59, 59 | 72, 121, 127 |
+| Floors: median, slowest 1%, worst | 1.49, 2.48, 2.51 | 2.06, 4.24, 4.25 | 2.12, 3.00, 3.00 | 1.06, 1.21, 1.28 | 1.53, 2.09, 2.09 |
+| The goal | 1.25 | 1.25 | 1.25 | 1.25 | 1.5 |
+| Copies of the new data billed | 1.002 | 1.09 | 1.10 | 0 | 1.10 |
+| Other chunks billed, for seals and pointers | 2,708 | 1,075 | 1,094 | 1,774 | 2,656 |
+| A piece from a peer, ms: typical, slowest 1% | 110, 740 | 190, 1,000 | 190, 2,500 | | 110, 740 |
+| A piece from the vault, with its wait in the queue | 440, 3,000 | 440, 12,000 | 260, 740 | | 740, 4,200 |
+| Storing a piece | 1.7, 310 | 5.8, 440 | 55, 2,500 | | 1.2, 370 |
+| Up to the 90% mark: on disk | 43% | 76% | 89% | 95% | 47% |
+| … sending | 25% | 0% | 0% | 0% | 25% |
+| … receiving | 14% | 0% | 0% | 0% | 15% |
+| … computing, with the tunnels | 10% | 4% | 2% | 1% | 7% |
+| … waiting for a neighbour's answer | 5% | 2% | 2% | 0% | 5% |
+| … waiting for anyone to offer a piece | 1% | 12% | 4% | 0% | 0% |
+| … waiting for anything else | 2% | 6% | 3% | 4% | 1% |
+
+The machines were busy, and hardly waited. They were busy with more than the floor counts.
+
+- **A first night reads the disk 1.35 to 1.8 times.** Pieces of 240 kB are too small for direct I/O, and mete evicts all but 256 MiB from the page cache. So most pieces that a node serves
+  are read from its disk, in about 35,000 reads of 70 kB. mete takes 26 core-seconds, where a fleet of twelve with pieces of 960 kB took 15.
+- **Slow disks take 1.7 floors, since the read-back starts late.** It begins after 50 s, slows the writes by a third, and runs alone for the last 25 s.
+- **A full uplink slows the download.** For their first 50 s the thin nodes send at their cap and receive at 50 to 85% of it. Afterwards they receive at 100%.
+- **A changed night spends 7 to 34 s before its job starts,** reading and hashing the changed file. With a twin it reads 2.0 copies in all, which is slower than with none.
+- **The fast nodes then wait for the slow disks.** Those start their jobs after 34 s, and only then read their shares from the vault. A fast node that could be done after 28 s waits until 34 or 47 s.
+
+**Why the last were last.** By the clock they are the thin links on a first night and the slow disks on the others, which are slower machines. In floors, the worst three of the first night are fast nodes
+whose hosts withheld their processors: they computed for 53 to 74% of the night. On changed nights the worst are all the fast nodes together, waiting for others.
+The faults cost the healthy nodes next to nothing, and the region that was cut off finished with the rest, since it already held nearly every piece between its members.
