@@ -12,12 +12,23 @@ type Drafter interface {
 	// MayDraft reports whether Draft is to be called for a piece. It does not wait for the disk.
 	MayDraft(piece int) bool
 	// Draft may write anywhere in buf, which has the piece's size. It returns the parts that it has guessed, in order and in whole chunks.
-	Draft(piece int, buf []byte) []dataset.Extent
+	// last returns what the last version has in the piece's own place, or nil.
+	Draft(piece int, buf []byte, last func() []byte) []dataset.Extent
 }
 
 func (d *Depot) mayDraft(piece int) bool {
 	drafter, ok := d.earlier.(Drafter)
 	return ok && drafter.MayDraft(piece)
+}
+
+// soundLast is Patching.Last, provided that the bytes have the root that is claimed for them. A draft of damaged ones would cost the whole piece.
+func (d *Depot) soundLast(piece int) []byte {
+	if claims := d.InPlace(piece); claims != nil && d.Patching.Last != nil {
+		if last := d.Patching.Last(piece); last != nil && d.job.Root(piece, last) == claims[0] {
+			return last
+		}
+	}
+	return nil
 }
 
 // draft comes first for a Reading that has its buffer. If the piece has a draft, or had one in an earlier run, it
@@ -27,7 +38,7 @@ func (d *Depot) draft(r *Reading) {
 	at := d.job.Layout.Piece(r.Piece)
 	var guessed []dataset.Extent
 	if r.prepared && d.mayDraft(r.Piece) {
-		guessed = d.earlier.(Drafter).Draft(r.Piece, r.Data)
+		guessed = d.earlier.(Drafter).Draft(r.Piece, r.Data, func() []byte { return d.soundLast(r.Piece) })
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

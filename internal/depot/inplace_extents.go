@@ -34,12 +34,31 @@ func (d *Depot) InPlace(piece int) []dataset.Hash {
 	return roots
 }
 
-// Stayed returns the end of the last piece of a file that has turned out to be as it was in its place, or 0. Bytes before it have hardly moved.
-func (d *Depot) Stayed(file int) int64 {
+// Patching lets the parts of a node share one read of a piece's place. Its functions are set before the node starts, and may be nil.
+type Patching struct {
+	// Last returns the bytes in a piece's place, which must not be changed, if those should be the last version's. Otherwise it returns nil.
+	Last func(piece int) []byte
+	// Encode is told of a piece that this peer has read from the vault, with what lay in its place if that is known.
+	Encode func(piece int, root dataset.Hash, data, last []byte)
+}
+
+// Patch is Put for a piece that is no pack, given the bytes that the disk has in its place. It writes the ranges that differ, and returns them.
+func (d *Depot) Patch(e step.Store, stored []byte) ([]store.Range, error) {
+	if err := d.beforePut(e); err != nil {
+		return nil, err
+	}
+	ranges := store.DifferingBlocks(stored, e.Data, d.job.Layout.Piece(e.Index).Offset)
+	if len(ranges) > 0 { // whatever the roots say, since those of the crash rule can be made to agree
+		d.withdraw(e.Index)
+	}
+	return ranges, d.build(e, []dataset.Hash{e.Root}, ranges)
+}
+
+// withdraw ends the claim on a piece's place.
+func (d *Depot) withdraw(piece int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	first, _ := d.job.Layout.FilePieces(file)
-	return int64(max(d.stayed[file]-first, 0)) * int64(d.job.Layout.PieceSize())
+	delete(d.inPlace, piece)
 }
 
 // PutUnread is Put for a piece whose data lacks some extents, because they are in place. unread has the roots of those, and zeros for the others.
@@ -75,18 +94,14 @@ func (d *Depot) build(e step.Store, roots []dataset.Hash, ranges []store.Range) 
 		NotePack(d.Store, e.Root, members)
 	}
 	claims := d.InPlace(e.Index)
-	d.mu.Lock()
 	for nth, root := range claims {
 		if root != (dataset.Hash{}) && root != roots[nth] {
 			claims = nil
 		}
 	}
-	if file := d.job.Layout.Piece(e.Index).File; claims == nil {
-		delete(d.inPlace, e.Index)
-	} else if members == nil {
-		d.stayed[file] = max(d.stayed[file], e.Index+1)
+	if claims == nil {
+		d.withdraw(e.Index)
 	}
-	d.mu.Unlock()
 	d.witnessWrite(store.Piece(e.Held), e.Why, e.Stamp, members)
 	return d.WriteRanges(store.Piece(e.Held), e.Data, ranges)
 }
@@ -113,11 +128,10 @@ func (d *Depot) ReadKept(piece int) []byte {
 }
 
 // differing returns the ranges that Put must write of a piece whose extents have these roots, or nil if the store is to find out.
-// What this peer has just paid for rests on no claim, so that it can be called saved at once.
-func (d *Depot) differing(e step.Store, roots []dataset.Hash) (ranges []store.Range) {
+func (d *Depot) differing(e step.Store, roots []dataset.Hash) []store.Range {
 	claims := d.InPlace(e.Index)
 	d.mu.Lock()
-	confirmed, paid := d.confirmed[e.Index], d.active[e.Index] != nil
+	confirmed := d.confirmed[e.Index]
 	d.mu.Unlock()
 	at := d.job.Layout.Piece(e.Index)
 	switch {
@@ -125,22 +139,9 @@ func (d *Depot) differing(e step.Store, roots []dataset.Hash) (ranges []store.Ra
 		return d.rangesBeside(e.Index, func(nth int) bool { return claims[nth] == roots[nth] })
 	case claims == nil || at.Pack:
 		return nil
-	case paid:
-		ranges = d.DifferInPlace(e.Index, e.Data)
-	default:
-		if ranges = d.DifferFromLast(e.Index, e.Data); ranges != nil {
-			d.assume(e.Held)
-		}
 	}
-	if ranges == nil {
-		ranges = []store.Range{{From: 0, To: at.Size}}
-	}
-	if len(ranges) > 0 { // whatever the roots say, since those of the crash rule can be made to agree
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		delete(d.inPlace, e.Index)
-	}
-	return ranges
+	d.withdraw(e.Index) // the caller has found it not worth a Patch
+	return []store.Range{{From: 0, To: at.Size}}
 }
 
 // PassUnread follows a pass that has found every piece right. It reports whether the next Sync has any more to call saved.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
@@ -30,8 +31,29 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 	}
 	previous := depot.ShareableFiles(cfg.Base, cfg.Job)
 	drafter, _ := cfg.Earlier.(*draft.Drafter)
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Stayed: kept.Stayed, Previous: previous.Size,
+	// ownBase reports whether a piece's deltas are against the last version of its own file.
+	ownBase := func(piece int) bool {
+		file := cfg.Job.Layout.Piece(piece).File
+		source, hinted := drafter.Source(file)
+		return !hinted || source.Name == cfg.Job.Files[file].Name
+	}
+	last := func(piece int) []byte {
+		if kept.Patching.Last == nil || !ownBase(piece) {
+			return nil
+		}
+		return kept.Patching.Last(piece)
+	}
+	x := exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
 		OpenBase: baseOpener(cfg.Base, cfg.Job, previous, drafter), Places: drafter.Places, Edited: drafter.Edited(), Folder: folder, Room: room})
+	kept.Patching.Encode = func(piece int, root dataset.Hash, data, last []byte) {
+		if !ownBase(piece) {
+			last = nil
+		}
+		if cfg.Job.Peers > 1 && cfg.Job.Rule != job.Direct && !cfg.Job.Layout.Piece(piece).Pack {
+			x.Prepare(piece, root, data, last)
+		}
+	}
+	return x
 }
 
 // baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base

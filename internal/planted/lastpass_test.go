@@ -14,7 +14,7 @@ var inTheDiskPath = []mutant{
 		"node.TestADiskThatKeepsLosingAPieceEndsTheRun", "the copy was published"},
 	{"a pass that gives up keeps its checks", "readback/age.go", "if c.served {", "if true {",
 		"readback.TestRotWhileTheDownloadStallsIsFound", "were found wrong"},
-	{"a pass rests while the download stalls", "readback/follow.go", "c.set(int(index), unchecked)", "c.pieces[index].at++",
+	{"a pass rests while the download stalls", "readback/follow.go", "return c.History.Fresh > 0 || c.looking > 0 ||", "if c.keptIn = c.passes; true {\nc.rested = 0\nreturn true\n}\nreturn",
 		"readback.TestRotWhileTheDownloadStallsIsFound", "were found wrong"},
 	{"a write keeps a remembered check", "readback/marks.go", "ok || !inPlace || from.twin == nil", "ok || from.twin == nil",
 		"readback.TestALaterNightReadsOnlyWhatNoYoungCheckCovers", "were found wrong"},

@@ -13,7 +13,7 @@ import (
 // A pass is an unbroken stretch of reading, in which any piece that is read again is the one with the oldest check. The checks of the pass
 // under way never lapse, so none of them is older than one reading of each piece. Any other check lapses at the age of History.Fresh, which is zero by default.
 
-// longestRest is how long a pass may rest between the check of a whole copy at the start of a run, and that run's next step.
+// longestRest is how long a pass may rest in all, if it has begun with the reading of bytes that the run keeps. Any other pass may not rest.
 const longestRest = time.Second
 
 // A moment is a reading of a clock.
@@ -21,9 +21,6 @@ type moment = time.Duration
 
 // never is the moment of a check that has not been made.
 const never = moment(math.MinInt64 / 2)
-
-// forever is later than any other moment.
-const forever = -never
 
 // A clock goes by the larger of the monotonic and the wall clock's steps. So neither a suspended
 // machine nor a date that is set back makes a check seem younger than it is.
@@ -77,21 +74,22 @@ func (s *speed) timeFor(bytes int64) time.Duration {
 	return time.Duration(min(float64(s.busy)*float64(bytes)/float64(s.bytes), float64(-never/8)))
 }
 
-// resume begins a pass, unless the last one may still go on.
+// resume begins some reading. That belongs to the last pass, unless this has rested for too long.
 func (c *Checker) resume() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.History.clock.now() >= c.passEnds {
-		c.passes++
+	if c.atWork++; c.atWork > 1 {
+		return
+	} else if c.rested += c.History.clock.now() - c.restBegan; c.rested >= longestRest || c.keptIn != c.passes || c.passes == 0 {
+		c.passes, c.rested = c.passes+1, 0
 	}
-	c.passEnds = forever
 }
 
-// rest ends the pass, unless resume is called within so long.
-func (c *Checker) rest(within time.Duration) {
+// rest ends what resume began.
+func (c *Checker) rest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.passEnds = min(c.passEnds, c.History.clock.now()+within)
+	c.atWork, c.restBegan = c.atWork-1, c.History.clock.now()
 }
 
 // lapse takes back the checks of earlier passes and jobs that would be too old by the time that all else

@@ -11,8 +11,8 @@ import (
 // That is waste, so the pass is timed to end with the download. That goes by the ratio of the bytes read to the bytes that come meanwhile.
 
 const (
-	// followReaders keep a disk busy. More would only make each write of the download queue for longer.
-	followReaders = 6
+	// followReaders keep a fast disk busy, and reads that take mostQueued a slow one. More would only hold up the download.
+	followReaders, mostQueued = 6, 10 * time.Millisecond
 	// A pass that has read all that is synced repeats this part of the copy, before it looks for more.
 	renewedParts = 256
 	// mostRenewals is how many copies' worth a pass reads again, while the download still gains, before it gives up.
@@ -39,7 +39,9 @@ type Download interface {
 type follower struct {
 	*pass
 	download Download
-	startAt  int64 // the most that may remain when a pass begins
+	patience int64   // the waste that a pass may expect and still go on. It grows, since each false start is waste too
+	oldest   []int32 // the next pieces to renew
+	startAt  int64   // the most that may remain when a pass begins
 
 	// These are three states of the download: the last that differed from the one before, and two earlier ones that give its speed.
 	latest, newer, older progress
@@ -52,7 +54,7 @@ type progress struct {
 
 // Follow checks pieces as they are synced, until the download or ctx ends. Without overlap it reads only in a long stall. Finish must follow at once.
 func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
-	f := &follower{pass: c.newPass(ctx), download: d, latest: progress{c.History.clock.now(), d.Remaining()}}
+	f := &follower{pass: c.newPass(ctx), download: d, patience: c.total / 16, latest: progress{c.History.clock.now(), d.Remaining()}}
 	f.width, f.newer, f.older = followReaders, f.latest, f.latest
 	defer func() {
 		wrong, _ := f.end() // Finish will meet the same error
@@ -80,7 +82,7 @@ func (f *follower) goesOn(wait time.Duration) bool {
 // ask returns the bytes that have yet to come.
 func (f *follower) ask() int64 {
 	if remaining := f.download.Remaining(); remaining != f.latest.remaining {
-		if f.latest = (progress{f.History.clock.now(), remaining}); f.newer.remaining-remaining > f.total/16 {
+		if f.latest = (progress{f.History.clock.now(), remaining}); f.newer.remaining-remaining > f.total/8 {
 			f.older, f.newer = f.newer, f.latest
 		}
 	}
@@ -95,7 +97,6 @@ func (f *follower) stalled() bool {
 // readUnseen checks the pieces that are held unread, for as long as a stall lasts. It is no part of the last pass.
 func (f *follower) readUnseen() {
 	if wanted := f.unseen(f.download); wanted != nil {
-		f.rest(0)
 		for s := range f.claimUnchecked(wanted, false) {
 			if f.send(s); !f.stalled() || !f.goesOn(0) {
 				return
@@ -112,18 +113,18 @@ type attempt struct {
 	least, renewedThen int64 // the least that has remained, and renewed when that was first so
 }
 
-// overlap makes a pass. It reports false if the download has ended, and true if the pass has been given up.
-func (f *follower) overlap() (givenUp bool) {
+// overlap makes a pass. It reports true if that has ended, and false if the download has ended first, in which case Finish goes on with it.
+func (f *follower) overlap() (ended bool) {
 	read, _ := f.counts()
 	a := attempt{begun: f.latest.remaining, least: f.latest.remaining, readBefore: read}
 	f.resume()
 	for f.lapse(); ; {
 		spans := 0
 		for s := range f.claimUnchecked(f.Disk.Synced(), false) {
-			if f.send(s); !f.goesOn(0) {
+			if f.send(s); !f.giveWay() {
 				return false
 			} else if spans++; !f.pays(&a) {
-				f.rest(0)
+				f.rest()
 				return true
 			}
 		}
@@ -131,36 +132,66 @@ func (f *follower) overlap() (givenUp bool) {
 			continue
 		}
 		f.download.Hurry()
+		if f.mayRest() {
+			f.rest()
+			if f.unseen(f.download); !f.goesOn(shortPause) {
+				return true
+			}
+			f.resume()
+			continue
+		}
 		renewed, wait := f.renewOldest(), time.Duration(0)
-		if a.renewed += renewed; renewed == 0 { // no check that this pass has made would be the worse for a rest
-			f.rest(0)
-			f.unseen(f.download)
-			wait = shortPause
+		if a.renewed += renewed; renewed == 0 { // all that it has claimed is still being read
+			wait = time.Millisecond
 		}
 		if !f.goesOn(wait) {
 			return false
 		}
-		f.resume()
 	}
 }
 
-// renewOldest takes back a few of the oldest checks, and returns their bytes. Under History.Fresh it takes none, since those outlast a rest.
-func (c *Checker) renewOldest() (bytes int64) {
-	if c.History.Fresh > 0 {
-		return 0
+// giveWay is goesOn between two reads. It waits until the disk has less than mostQueued of this pass's reading to do.
+func (f *follower) giveWay() bool {
+	for {
+		f.mu.Lock()
+		full := f.speed.readers > 0 && (f.looking > 0 || f.speed.bytes == 0 || f.speed.timeFor(int64(f.speed.readers*f.length*f.Layout.PieceSize())) > mostQueued)
+		f.mu.Unlock()
+		if !full {
+			return f.goesOn(0)
+		}
+		<-f.readOne
 	}
+}
+
+// mayRest reports whether no check would be the worse for a short rest of the follower's. A look keeps the pass going too.
+func (c *Checker) mayRest() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var order []int32
-	for index := range c.pieces {
-		if c.pieces[index].state == checked {
-			order = append(order, int32(index))
+	return c.History.Fresh > 0 || c.looking > 0 || c.keptIn == c.passes && c.rested < longestRest/2 || c.unchecked == c.total && c.speed.readers == 0
+}
+
+// renewOldest takes back a few of the oldest checks, and returns their bytes. It takes only one if a look may soon need the disk.
+func (f *follower) renewOldest() (bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	most := len(f.pieces)/renewedParts + 1
+	if len(f.oldest) == 0 {
+		for index := range f.pieces {
+			if f.pieces[index].state == checked {
+				f.oldest = append(f.oldest, int32(index))
+			}
 		}
+		f.sortByAge(f.oldest)
+		f.oldest = f.oldest[:min(most, len(f.oldest))]
 	}
-	c.sortByAge(order)
-	for _, index := range order[:min(len(c.pieces)/renewedParts+1, len(order))] {
-		c.set(int(index), unchecked)
-		bytes += c.size(int(index))
+	if f.keptIn == f.passes {
+		most = 1
+	}
+	for ; most > 0 && len(f.oldest) > 0; most, f.oldest = most-1, f.oldest[1:] {
+		if index := int(f.oldest[0]); f.pieces[index].state == checked {
+			f.set(index, unchecked)
+			bytes += f.size(index)
+		}
 	}
 	return bytes
 }
@@ -185,24 +216,20 @@ func (f *follower) pays(a *attempt) bool {
 	} else if f.History.Fresh > 0 || read < max(f.total/32, checked/4) { // nothing is wasted, or too little is known beside what would be lost
 		return true
 	}
-	ratio := f.ratio(read, a.begun-remaining)
-	if waste := float64(remaining)*ratio - float64(unchecked); waste <= float64(checked+f.total/16) {
+	ratio := f.ratio()
+	if waste := float64(remaining)*ratio - float64(unchecked); waste <= float64(checked+f.patience) {
 		return true
 	}
-	f.startAt = min(int64(float64(f.total)/ratio), a.begun*7/8)
+	f.startAt, f.patience = min(int64(float64(f.total)/ratio), a.begun*7/8), min(4*f.patience, f.total)
 	return false
 }
 
-// ratio returns how many bytes a pass reads for each that comes, given its own counts. Those show a disk that the two share.
-// On a slow link they are too coarse, as hardly a piece has come, and so the download's earlier speed counts too.
-func (f *follower) ratio(read, arrived int64) float64 {
-	ratio := float64(read) / float64(arrived+int64(f.Layout.PieceSize())) // the next piece may be about to come
+// ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download.
+func (f *follower) ratio() float64 {
+	arrived := max(f.older.remaining-f.latest.remaining, 0) + int64(f.Layout.PieceSize()) // the next piece may be about to come
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if reading := f.speed.timeFor(f.older.remaining - f.latest.remaining); reading > 0 && arrived < 8*int64(f.Layout.PieceSize()) {
-		ratio = max(ratio, float64(f.latest.at-f.older.at)/float64(reading))
-	}
-	return ratio
+	return float64(f.History.clock.now()-f.older.at+1) / float64(f.speed.timeFor(arrived)+1)
 }
 
 // unseen returns the synced pieces that are held unread, or nil. It first tells the download of those that have passed since.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -266,7 +267,8 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 		"the checks grow too old during the job": {read: all,
 			begun: func(n *twoNights) {
 				n.next.finish()
-				n.next.rest(0)
+				n.next.rest()
+				n.next.finishing = sync.Once{}
 				n.now.Add(int64(fresh + 1))
 				clear(n.next.read[:])
 			}},
@@ -291,8 +293,6 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			}},
 		"a write keeps the root, as a crafted change does under the crash rule": {rewritten: []int{2}, wrong: []int{2},
 			imported: func(n *twoNights) { n.miswrite(250_000) }},
-		"a piece arrives whose bytes are in place": {rewritten: []int{2}, read: change,
-			begun: func(n *twoNights) { n.next.Unwritten(2) }},
 		"a piece is wrongly said to be in place": {wrong: []int{2},
 			imported: func(n *twoNights) { n.next.roots[2][0]++ }},
 		"the twin's file is made anew": {wrong: []int{2},

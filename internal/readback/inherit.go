@@ -94,18 +94,19 @@ func (c *Checker) inherit(index int, was piece, buf []byte) bool {
 	if was.at, was.head, was.tail = at, vouchers[0].head, vouchers[0].tail; pack {
 		was.members = c.keepMembers(roots)
 	}
-	return c.acceptInherited(index, was)
+	was.pass = 0
+	return c.acceptUnread(index, was, true)
 }
 
-// acceptInherited marks a piece as checked, unless it has changed since it was claimed, or a neighbour's write has changed its edge.
-func (c *Checker) acceptInherited(index int, as piece) bool {
+// acceptUnread marks a piece as checked that has not been read whole, unless it has changed since it was claimed, or a neighbour's write has changed its edge.
+func (c *Checker) acceptUnread(index int, as piece, inherited bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := &c.pieces[index]
-	if p.turn != as.turn || c.earlier.published == nil || p.seenHead != 0 && p.seenHead != as.head || p.seenTail != 0 && p.seenTail != as.tail {
+	if p.turn != as.turn || inherited && c.earlier.published == nil || p.seenHead != 0 && p.seenHead != as.head || p.seenTail != 0 && p.seenTail != as.tail {
 		return false
 	}
-	p.part, p.members, p.at, p.pass, p.head, p.tail = as.part, as.members, as.at, 0, as.head, as.tail
+	p.part, p.members, p.at, p.pass, p.head, p.tail = as.part, as.members, as.at, as.pass, as.head, as.tail
 	c.set(index, checked)
 	return true
 }

@@ -17,6 +17,8 @@ type Base interface {
 	Size() int64
 	// Places returns where the piece at an offset may begin in the base, if a seal has said so. The base is then not searched.
 	Places(offset int64, size int) []int64
+	// Shifts are those that have been found so far.
+	Shifts() *Shifts
 	// Index is called only for a piece that is not where it was. It may return nil.
 	Index() *Index
 }
@@ -47,46 +49,105 @@ func (e *Encoder) Encode(piece []byte, offset int64, base Base) []byte {
 	if e.old, err = readWindows(e.old, base, windows); err != nil {
 		return nil
 	}
+	return e.matched(piece, windows, len(piece)/32)
+}
+
+// Patch is Encode for a caller who has read the base at the piece's own offset. It returns nil unless that has half of the piece.
+func (e *Encoder) Patch(piece []byte, offset int64, old []byte) []byte {
+	if bytes.Equal(piece, old) {
+		return e.Unmoved(piece, offset)
+	}
+	e.old = append(e.old[:0], old...)
+	return e.matched(piece, []window{{offset, len(old)}}, len(piece)/2)
+}
+
+// matched returns the recipe that copies from e.old, which has some windows, provided that it copies more than least bytes.
+func (e *Encoder) matched(piece []byte, windows []window, least int) []byte {
 	steps, copied := e.match(piece), 0
 	for _, s := range steps {
 		copied += s.size
 	}
-	if copied <= len(piece)/32 {
+	if copied <= least {
 		return nil
 	}
 	return e.write(piece, trim(windows, steps), steps)
 }
 
-// search returns a recipe of one step if the base has the whole piece, or else the places at which the piece may begin there.
-func (e *Encoder) search(piece []byte, offset int64, base Base) (whole []byte, places []int64) {
-	if whole := e.copyOf(piece, offset, base); whole != nil {
-		return whole, nil
-	}
-	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
-		for place := range base.Index().places(piece) {
-			// Most pieces of a changed file have only moved.
-			if len(places) == 0 {
-				if whole := e.copyOf(piece, place, base); whole != nil {
-					return whole, nil
-				}
-			}
-			places = append(places, place)
-		}
-	}
-	return nil, append(places, offset)
+const (
+	probeSize = 128 // the bytes that are compared at each end of a piece, before the rest is worth reading
+	maxProbed = 5   // places for one piece
+)
+
+// A searching is the search of a base for one piece.
+type searching struct {
+	*Encoder
+	piece          []byte
+	offset         int64
+	base           Base
+	probed, places []int64 // where the piece may begin; places are those that have something of it
+	head, tail     bool    // some place has that end of the piece
 }
 
-// copyOf returns a recipe of one step, if the base has the whole piece at this place.
-func (e *Encoder) copyOf(piece []byte, place int64, base Base) []byte {
-	whole := []window{{place, len(piece)}}
-	if place < 0 || place+int64(len(piece)) > base.Size() || len(piece) < leastCopy {
+// search returns a recipe if the base has most of the piece in one place. Otherwise it returns the places at which the
+// piece may begin there. Most pieces of a changed file have moved just as far as their neighbours, or not at all.
+func (e *Encoder) search(piece []byte, offset int64, base Base) (recipe []byte, places []int64) {
+	s := searching{Encoder: e, piece: piece, offset: offset, base: base}
+	shifts := base.Shifts().around(offset)
+	for n, shift := range append(shifts, 0) {
+		if recipe := s.probe(offset+shift, n == 0 && len(shifts) == 2 && shifts[0] == shifts[1]); recipe != nil {
+			return recipe, nil
+		}
+	}
+	if s.head && s.tail {
+		return nil, s.places
+	} else if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
+		for place := range base.Index().places(piece) {
+			if recipe := s.probe(place, false); recipe != nil {
+				return recipe, nil
+			}
+			s.places = append(s.places, place)
+		}
+	}
+	return nil, append(s.places, offset)
+}
+
+// probe returns a recipe if the base has both ends of the piece at a place, and most of what lies between them.
+// If the place is likely, it reads all of that at once, since a busy disk takes long over each request.
+func (s *searching) probe(place int64, likely bool) []byte {
+	if len(s.probed) == maxProbed || slices.Contains(s.probed, place) {
 		return nil
+	}
+	s.probed = append(s.probed, place)
+	first, last := s.piece[:min(len(s.piece), probeSize)], s.piece[max(len(s.piece)-probeSize, 0):]
+	var head, tail, whole bool
+	if !likely {
+		head, tail = s.has(first, place), s.has(last, place+int64(len(s.piece)-len(last)))
+	}
+	if likely || head && tail {
+		whole = s.has(s.piece, place)
+		head, tail = bytes.HasPrefix(s.old, first), bytes.HasSuffix(s.old, last)
+	}
+	if head || tail {
+		s.places = append(s.places, place)
+		s.base.Shifts().note(s.offset, place-s.offset)
+	}
+	if whole {
+		return s.Unmoved(s.piece, place)
+	} else if head && tail {
+		return s.matched(s.piece, []window{{place, len(s.piece)}}, len(s.piece)/16*15)
+	}
+	s.head, s.tail = s.head || head, s.tail || tail
+	return nil
+}
+
+// has reads the base at a place into s.old, and reports whether it has some bytes there.
+func (s *searching) has(some []byte, place int64) bool {
+	if s.old = s.old[:0]; place < 0 || place+int64(len(some)) > s.base.Size() {
+		return false
 	}
 	var err error
-	if e.old, err = readWindows(e.old, base, whole); err != nil || !bytes.Equal(e.old, piece) {
-		return nil
-	}
-	return e.write(piece, whole, []step{{size: len(piece)}})
+	s.old, err = readWindows(s.old, s.base, []window{{place, len(some)}})
+	return err == nil && bytes.Equal(s.old, some)
 }
 
 func (e *Encoder) write(piece []byte, windows []window, steps []step) []byte {

@@ -46,10 +46,13 @@ func variants(lines, changeEvery int) []byte {
 type testBase struct {
 	*bytes.Reader
 	index        *Index
+	shifts       Shifts
 	reads, bytes atomic.Int64
 }
 
 func (b *testBase) Places(int64, int) []int64 { return nil }
+
+func (b *testBase) Shifts() *Shifts { return &b.shifts }
 
 func newBase(data []byte) *testBase { return &testBase{Reader: bytes.NewReader(data)} }
 
@@ -238,5 +241,20 @@ func BenchmarkEncode(b *testing.B) {
 				e.Encode(piece, 1e6, base)
 			}
 		})
+	}
+}
+
+func TestAPieceIsFoundWhereItsNeighboursWereWithOneRead(t *testing.T) {
+	old := noise(1, 40*pieceSize)
+	file, base := slices.Concat(old[:pieceSize/2], noise(2, 3*pieceSize+77), old[pieceSize/2:]), newBase(old)
+	var e Encoder
+	encode := func(piece int) []byte {
+		return e.Encode(file[piece*pieceSize:][:pieceSize], int64(piece*pieceSize), base)
+	}
+	encode(5)
+	encode(30)
+	base.index = &Index{}
+	if reads := base.reads.Load(); len(encode(20)) > 100 || encode(20) == nil || base.reads.Load()-reads != 2 {
+		t.Errorf("two searches took %d reads", base.reads.Load()-reads)
 	}
 }

@@ -5,7 +5,6 @@ package store
 
 import (
 	"bytes"
-	"os"
 	"sync/atomic"
 
 	"mete/internal/dataset"
@@ -27,54 +26,39 @@ type Range struct{ From, To int }
 // A lookFunc calls use with some bytes of a file, and reports whether they could be read.
 type lookFunc func(offset int64, size int, use func(stored []byte)) bool
 
-// differing returns the ranges of data that a file does not have at an offset, or nil if it does not say. misses counts the calls in a row that have found nothing alike.
-func differing(look lookFunc, misses *atomic.Int64, data []byte, offset int64) (ranges []Range) {
+// resembles reports whether a file has either end of data at an offset. misses counts the calls in a row that have found nothing alike.
+func resembles(look lookFunc, misses *atomic.Int64, data []byte, offset int64) (alike bool) {
 	if misses.Load() >= missesInARow && misses.Add(1)%probeEvery != 0 {
-		return nil
+		return false
 	}
-	probe, alike := min(len(data), probeBytes), false
+	probe := min(len(data), probeBytes)
 	for _, at := range []int{0, len(data) - probe} {
 		if !alike {
 			look(offset+int64(at), probe, func(stored []byte) { alike = bytes.Equal(stored, data[at:][:probe]) })
 		}
 	}
-	if alike && look(offset, len(data), func(stored []byte) { ranges = differingBlocks(stored, data, offset) }) {
+	if alike {
 		misses.Store(0)
 	} else {
 		misses.Add(1)
 	}
+	return alike
+}
+
+// differing returns the ranges of data that a file does not have at an offset, or nil if it does not say.
+func differing(look lookFunc, misses *atomic.Int64, data []byte, offset int64) (ranges []Range) {
+	if resembles(look, misses, data, offset) {
+		look(offset, len(data), func(stored []byte) { ranges = DifferingBlocks(stored, data, offset) })
+	}
 	return ranges
 }
 
-// DifferFromLast returns the ranges in which data differs from what the last copy has in a piece's place, or nil if it does not say.
-// The piece is no pack. A piece that was made from that copy finds those bytes in the page cache.
-func (s *Store) DifferFromLast(piece int, data []byte) []Range {
-	at := s.layout.Piece(piece)
-	name := disk.Join(s.lastCopy(), s.layout.Files[at.File].Name)
-	return differing(func(offset int64, size int, use func([]byte)) bool {
-		if info, exists, _ := disk.Stat(s.fs, name); !exists || info.Type != 0 {
-			return false
-		}
-		f, err := s.fs.OpenFile(name, os.O_RDONLY)
-		if err != nil {
-			return false
-		}
-		defer f.Close()
-		f.Advise(disk.NoReadAhead, 0, 0)
-		return lookThroughCache(f, offset, size, use)
-	}, &s.misses[at.File%len(s.misses)], data, at.Offset)
-}
-
-// DifferInPlace is DifferFromLast for what lies in the piece's own place.
-func (s *Store) DifferInPlace(piece int, data []byte) []Range {
+// Resembles reports whether the place of a piece, which is no pack, seems to have enough of data to be worth comparing with it.
+func (s *Store) Resembles(piece int, data []byte) bool {
 	at := s.layout.Piece(piece)
 	h, err := s.files.acquire(at.File, false)
-	if err != nil || !s.files.each[at.File].cloned.Load() {
-		s.files.release(h)
-		return nil
-	}
 	defer s.files.release(h)
-	return differing(s.lookIn(h), &s.misses[at.File%len(s.misses)], data, at.Offset)
+	return err == nil && s.files.each[at.File].cloned.Load() && resembles(s.lookIn(h), &s.misses[at.File%len(s.misses)], data, at.Offset)
 }
 
 func lookThroughCache(f disk.File, offset int64, size int, use func([]byte)) bool {
@@ -102,8 +86,8 @@ func (s *Store) lookIn(h *handle) lookFunc {
 	}
 }
 
-// differingBlocks compares two versions of the bytes at an offset in a file, by the blocks of that file.
-func differingBlocks(stored, data []byte, offset int64) []Range {
+// DifferingBlocks compares two versions of the bytes at an offset in a file, by the blocks of that file.
+func DifferingBlocks(stored, data []byte, offset int64) []Range {
 	ranges := []Range{}
 	for from, to := 0, 0; from < len(data); from = to {
 		to = min(from+disk.Block-int((offset+int64(from))%disk.Block), len(data))

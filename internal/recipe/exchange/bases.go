@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -14,6 +15,8 @@ import (
 const (
 	maxOpen    = 64      // bases that stay open while unused
 	maxAnchors = 1 << 18 // in all indexes, if the old files are as large as the new
+	// With anchors this far apart, a cloud disk takes a tenth as long for the index as for the whole base. Each piece still needs two.
+	cheapStride = 448 << 10
 	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
 	indexWait = time.Second
 	// RetiredFor is how long a peer that is done can still make recipes for those that are not.
@@ -39,11 +42,13 @@ type bases struct {
 
 // A base is a recipe.Base. It may be used between acquire and release.
 type base struct {
-	File  // nil while it is closed
-	size  int64
-	users int
-	luck  streak
-	pack  bool // see ofPack
+	File   // nil while it is closed
+	size   int64
+	users  int
+	luck   streak
+	shifts recipe.Shifts
+	stayed atomic.Int64 // see stay
+	pack   bool         // see ofPack
 
 	all      *bases
 	file     int
@@ -55,7 +60,7 @@ type base struct {
 func newBases(ctx context.Context, cfg Config) *bases {
 	l := cfg.Job.Layout
 	return &bases{ctx: ctx, layout: l, opener: cfg.OpenBase, previous: cfg.Previous, places: cfg.Places, edited: cfg.Edited, files: map[int]*base{},
-		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
+		stride: max(int64(max(l.PieceSize()/8, min(l.PieceSize()-cheapStride, cheapStride))), l.Bytes()/maxAnchors, recipe.SampleSize)}
 }
 
 // acquire returns nil if a piece, which is no pack, has no base.
@@ -138,6 +143,8 @@ func (b *base) Places(offset int64, size int) []int64 {
 	}
 	return b.all.places(b.file, offset, size)
 }
+
+func (b *base) Shifts() *recipe.Shifts { return &b.shifts }
 
 // Index begins the index when it is first asked for, so a file that has not changed is never sampled.
 func (b *base) Index() *recipe.Index {

@@ -38,8 +38,8 @@ type Config struct {
 	ReadPiece func(piece, offset int, buf []byte) error
 	// InPlace, if not nil, returns the roots of a piece's extents that are as in the previous version, and lie in the new copy already; see depot.InPlace.
 	InPlace func(piece int) []dataset.Hash
-	// Stayed goes with InPlace, and is as in package depot.
-	Stayed func(file int) int64
+	// Last, if not nil, returns what the previous version has in a piece's own place, or nil. The job must read that anyway.
+	Last func(piece int) []byte
 	// OpenBase opens the previous version of a file, for reading.
 	OpenBase func(file int) (f File, size int64, err error)
 	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
@@ -70,7 +70,7 @@ type Totals struct {
 type Exchange struct {
 	job       *job.Job
 	readPiece func(int, int, []byte) error
-	stayed    func(int) int64
+	last      func(int) []byte
 	inPlace   func(int) []dataset.Hash
 	bases     *bases
 	cache     *cache
@@ -104,8 +104,8 @@ func New(cfg Config) *Exchange {
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
-	if x.inPlace, x.stayed = cfg.InPlace, cfg.Stayed; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
-		x.inPlace, x.stayed = func(int) []dataset.Hash { return nil }, func(int) int64 { return 0 }
+	if x.inPlace, x.last = cfg.InPlace, cfg.Last; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
+		x.inPlace = func(int) []dataset.Hash { return nil }
 	}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
@@ -236,6 +236,24 @@ func (x *Exchange) unmoved(piece int, check wire.Check) []dataset.Hash {
 	return nil
 }
 
+// A baseOf is the base for one piece's delta.
+type baseOf struct {
+	x     *Exchange
+	base  *base
+	piece int
+}
+
+// ReadAt asks Config.Last for a window that is most of the piece's own place.
+func (b baseOf) ReadAt(buf []byte, offset int64) (int, error) {
+	at := b.x.job.Layout.Piece(b.piece)
+	if from := offset - at.Offset; b.x.last != nil && 0 <= from && from+int64(len(buf)) <= int64(at.Size) && len(buf) > at.Size/2 {
+		if last := b.x.last(b.piece); last != nil {
+			return copy(buf, last[from:]), nil
+		}
+	}
+	return b.base.ReadAt(buf, offset)
+}
+
 // decode reports whether a recipe gave the piece that its sender has.
 func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(step.Event)) bool {
 	at, form := x.job.Layout.Piece(m.Index), compressed
@@ -256,7 +274,7 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		return false
 	} else if unread = x.unmoved(m.Index, m.Check); unread == nil || !d.IsUnmoved(m.Data, at.Offset, at.Size) { // the sender has compared the bytes
 		unread = nil
-		copied, err = d.Decode(d.piece, m.Data, b)
+		copied, err = d.Decode(d.piece, m.Data, baseOf{x, b, m.Index})
 	}
 	if b != nil {
 		defer x.bases.release(b)
@@ -274,7 +292,9 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		return false
 	}
 	if b != nil {
-		b.luck.hit()
+		if b.luck.hit(); unread != nil {
+			b.stay(at)
+		}
 	}
 	if !l.distrusted.Load() && (at.Pack || unread == nil) { // or else it has not been tried
 		x.cache.keep(key{m.Index, form}, m.Check, m.Data)

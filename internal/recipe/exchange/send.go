@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe"
 	"mete/internal/wire"
@@ -108,6 +109,68 @@ type unindexed struct{ *base }
 
 func (unindexed) Index() *recipe.Index { return nil }
 
+// appended reports whether a piece reaches past the end of a base that has grown only a little. It is then most likely new.
+func (b *base) appended(at dataset.Piece) bool {
+	growth := b.all.layout.Files[at.File].Size - b.size
+	return at.Offset+int64(at.Size) > b.size && growth < b.size/16 && b.stayed.Load() > b.size/2
+}
+
+// stay notes that a piece has been found in its old place. The bytes before it have hardly moved.
+func (b *base) stay(at dataset.Piece) {
+	for end := at.Offset + int64(at.Size); ; {
+		if was := b.stayed.Load(); was >= end || b.stayed.CompareAndSwap(was, end) {
+			return
+		}
+	}
+}
+
+// Prepare makes the delta of a piece that this peer is the first to have, while its bytes are still in memory.
+// last, if not nil, is what the previous version has in the piece's place. The piece is no pack.
+func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
+	b := x.bases.acquire(piece)
+	if b == nil {
+		return
+	}
+	defer x.bases.release(b)
+	if x.job.Layout.PieceSize() > recipe.MaxPiece {
+		return
+	}
+	turn := &x.encoding[piece%len(x.encoding)]
+	turn.Lock()
+	defer turn.Unlock()
+	e := <-x.encoders
+	defer func() { x.encoders <- e }()
+	at, k, check := x.job.Layout.Piece(piece), key{piece, delta}, wire.CheckOf(root)
+	if last != nil {
+		if made := e.Patch(data, at.Offset, last); made != nil {
+			b.stay(at)
+			x.cache.keep(k, check, made)
+			return
+		}
+	}
+	if !b.luck.worthTrying() {
+		x.cache.keep(k, check, nil)
+	} else if made, final := e.delta(data, at, b); final {
+		x.cache.keep(k, check, made)
+	}
+}
+
+// delta searches a base for a piece. It reports false if that has failed, and a later try may do better.
+func (e *encoder) delta(data []byte, at dataset.Piece, b *base) (made []byte, final bool) {
+	var old recipe.Base = b
+	if b.stayed.Load() > at.Offset || b.appended(at) {
+		old = unindexed{b}
+	}
+	if made = e.Encode(data, at.Offset, old); made != nil {
+		b.luck.hit()
+	} else if b.indexing() {
+		return nil, false
+	} else {
+		b.luck.miss()
+	}
+	return made, true
+}
+
 // encode caches a recipe, or the word that none is worth having, unless a later try may do better.
 func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	at := x.job.Layout.Piece(k.piece)
@@ -135,16 +198,9 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	}
 	var made []byte
 	if k.form == delta {
-		var old recipe.Base = b
-		if stayed := x.stayed(at.File); stayed > min(at.Offset, max(b.size-int64(x.job.Layout.PieceSize()), 0)) {
-			old = unindexed{b}
-		}
-		if made = e.Encode(e.piece, at.Offset, old); made != nil {
-			b.luck.hit()
-		} else if b.indexing() {
+		var final bool
+		if made, final = e.delta(e.piece, at, b); !final {
 			return
-		} else {
-			b.luck.miss()
 		}
 	} else if recipe.Compressible(e.piece) {
 		made = e.Compress(e.piece)

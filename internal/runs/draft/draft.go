@@ -112,7 +112,7 @@ func (d *Drafter) Read(piece int, buf []byte) (found []dataset.Extent, err error
 		}
 	}
 	if root, known := d.roots.Load(piece); known && d.hinted(piece) == len(buf) {
-		if d.Draft(piece, buf); d.job.Root(piece, buf) == root {
+		if d.Draft(piece, buf, nil); d.job.Root(piece, buf) == root {
 			return slices.Collect(d.job.Layout.Extents(piece)), nil
 		}
 	}
@@ -132,7 +132,8 @@ func (d *Drafter) MayDraft(piece int) bool {
 }
 
 // Draft puts what the hints give of a piece in buf, and returns those parts, which are whole chunks. What cannot be read is left out.
-func (d *Drafter) Draft(piece int, buf []byte) (filled []dataset.Extent) {
+// last is as in depot.Drafter, and may be nil.
+func (d *Drafter) Draft(piece int, buf []byte, last func() []byte) (filled []dataset.Extent) {
 	layout := d.job.Layout
 	if d.isZeros(piece) {
 		clear(buf)
@@ -141,7 +142,11 @@ func (d *Drafter) Draft(piece int, buf []byte) (filled []dataset.Extent) {
 	old := opener{open: d.hints.Open}
 	defer old.close()
 	for e := range layout.Extents(piece) {
-		read := d.wholeChunks(e, old.read(d.runsIn(e), e.Offset, e.Of(buf)))
+		read := d.runsIn(e)
+		moved := func(r runs.Run) bool { return r.From != r.To || r.Source.Name != d.job.Files[e.File].Name }
+		if len(read) == 0 || last == nil || slices.ContainsFunc(read, moved) || copy(buf, last()) == 0 {
+			read = d.wholeChunks(e, old.read(read, e.Offset, e.Of(buf)))
+		}
 		for from, to := range runs.Stretches(read) {
 			filled = slices.AppendSeq(filled, layout.ExtentsIn(piece, e.At+int(from-e.Offset), e.At+int(to-e.Offset)))
 		}
