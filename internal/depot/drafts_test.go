@@ -20,7 +20,7 @@ type badDrafter struct {
 
 func (badDrafter) MayDraft(int) bool { return true }
 
-func (b badDrafter) Draft(piece int, buf []byte) []dataset.Extent {
+func (b badDrafter) Draft(piece int, buf []byte, _ func() []byte) []dataset.Extent {
 	copy(buf, "????????????????????????????????????????")
 	chunks := slices.Collect(b.layout.ChunksOf(piece))
 	return []dataset.Extent{chunks[0], chunks[2]}

@@ -34,7 +34,7 @@ type Options struct {
 // A Result is what a publish did, or would do.
 type Result struct {
 	Release repo.Release
-	// Uploaded counts the bytes of data that the repository lacked.
+	// Uploaded counts the bytes of data that the repository lacked, and that the store could not copy from an older object.
 	Uploaded int64
 	// Current says whether the pointer names the release as the current one.
 	Current bool
@@ -197,14 +197,14 @@ func (r *Repository) attempt(ctx context.Context, t *tree, o Options) (Result, e
 		return Result{}, err
 	}
 	var entered *repo.Release
-	if !p.whole {
+	if t.copied.Store(0); !p.whole {
 		entered, err = r.enterAndUpload(ctx, t, p)
 	}
 	if err = cmp.Or(t.stoodStill(), err); err != nil {
 		return Result{}, err
 	}
 	r.Progress.begin("finishing", 0)
-	result := Result{Uploaded: p.size()}
+	result := Result{Uploaded: p.size() - t.copied.Load()}
 	s, err = r.change(ctx, func(s *state) (err error) {
 		result.Release, err = r.finish(s, t, p, entered, o.NoSwitch)
 		return err

@@ -148,12 +148,35 @@ func TestEveryStore(t *testing.T) {
 			site := start(t)
 			for name, test := range map[string]func(place){
 				"conditions": testConditions, "writers at once": testWritersAtOnce, "large objects": testLargeObjects,
-				"a week": testAWeek, "commands at once": testCommandsAtOnce, "other files": testOtherFiles,
+				"a week": testAWeek, "commands at once": testCommandsAtOnce, "other files": testOtherFiles, "edits": testEdits,
 			} {
 				t.Run(name, func(t *testing.T) { test(site.place(t)) })
 			}
 		})
 	}
+}
+
+// A store that can copy must keep only the copies that have the new file's bytes.
+func testEdits(p place) {
+	const size, part = 25 << 20, 8 << 20
+	data := noise("edits", size)
+	p.publish("first", files{"big": data})
+	data = data[:part+50_000] + "an edit" + data[part+50_007:size-100_000]
+	uploaded := p.publish("second", files{"big": data}).Uploaded
+	p.checkWhole()
+	name := strings.Split(p.Name(), "/")[1]
+	if p.Logf("%d bytes were uploaded", uploaded); (name == "minio" || name == "versitygw") && uploaded > size/2 {
+		p.Errorf("a small edit uploaded %d bytes", uploaded)
+	}
+	for key, o := range p.objects() {
+		if o.Size == int64(len(data)) { // it rots
+			must(p, p.store.Delete(p.Context(), key))
+			must(p, p.store.Create(p.Context(), key, o.Size, strings.NewReader("rot"+data[3:])))
+		}
+	}
+	p.publish("third", files{"big": data + "more"})
+	p.forget("second")
+	p.checkWhole()
 }
 
 func (p place) expect(want, got error, what string) {

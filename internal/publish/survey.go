@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
@@ -34,6 +35,7 @@ type tree struct {
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
 	stoodStill func() error
 	*seal.Hashed
+	copied atomic.Int64 // bytes of new objects that the store has copied from older ones
 }
 
 // scan walks the folder, and reads no file.

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mete/internal/digest"
+	"mete/internal/repo"
 	"mete/internal/repo/storage"
+	"mete/internal/runs"
+	"mete/internal/seal"
 )
 
 // uploadMemory bounds the buffers of all uploads together. One object that needs more is uploaded alone.
@@ -58,6 +62,7 @@ func (r *Repository) uploadObject(ctx context.Context, t *tree, l layout, o obje
 		}
 		defer file.Close()
 		body.from, body.name, body.want, body.hash = file, name(first), first.sum, digest.NewHash()
+		body.runs, body.before = t.Runs(l.from[first.sum]), t.subject.Tracking.Before
 	} else {
 		bundle := make([]byte, size)
 		for _, m := range o.members {
@@ -72,6 +77,7 @@ func (r *Repository) uploadObject(ctx context.Context, t *tree, l layout, o obje
 		return body.failure
 	case err == nil || errors.Is(err, storage.ErrCondition): // another publisher has written the same bytes
 		step.Done.Add(body.left)
+		t.copied.Add(body.copied.Load())
 		return nil
 	default:
 		step.Done.Add(body.left - size)
@@ -105,7 +111,24 @@ type objectBody struct {
 	hash    hash.Hash
 	want    digest.Sum
 	failure error
+
+	runs   []runs.Run // which lead back to the seal before
+	before *seal.Before
+	copied atomic.Int64
 }
+
+// Origin and Copied make it a storage.Edited.
+func (b *objectBody) Origin(offset, size int64) (key string, from int64, ok bool) {
+	for r := range runs.Within(b.runs, offset, offset+size) {
+		if r.Size == size {
+			place, err := repo.ParsePlace(b.before.Object(r.Source.Name), r.Source.Size)
+			return string(place.Key), place.Offset + r.From, err == nil
+		}
+	}
+	return "", 0, false
+}
+
+func (b *objectBody) Copied(bytes int64) { b.copied.Add(bytes) }
 
 func (b *objectBody) Read(buf []byte) (int, error) {
 	if b.failure != nil {

@@ -13,6 +13,7 @@ import (
 	"mete/internal/disk"
 	"mete/internal/facts"
 	"mete/internal/intact"
+	"mete/internal/job"
 	"mete/internal/legacy"
 	"mete/internal/state"
 )
@@ -319,7 +320,8 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 	var mu sync.Mutex
 	list := func(file int, was *dataset.File) {
 		is := &j.Files[file]
-		if was.Name == is.Name && was.Same(*is) || facts.Proves(is.Checksum) && was.Checksum == is.Checksum {
+		renamed := j.Rule == job.Seal && was.Name != is.Name && was.Size == is.Size && was.Version == is.Version // a guess, which the seal will judge
+		if renamed || was.Name == is.Name && was.Same(*is) || facts.Proves(is.Checksum) && was.Checksum == is.Checksum {
 			mu.Lock()
 			defer mu.Unlock()
 			if was.Name != is.Name && !p.listed.Has(file) {

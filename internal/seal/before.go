@@ -18,7 +18,11 @@ type Before struct {
 	changes      []byte // of that history
 	prints       []runs.Prints
 	pieces       map[string][]byte // the table's hashes of each file that has prints
+	objects      map[string]string // and its Object
 }
+
+// Object returns that of a file from which runs may come.
+func (before *Before) Object(name string) string { return before.objects[name] }
 
 // ParseBefore checks and decodes the whole of a seal.
 func ParseBefore(b []byte) (*Before, error) {
@@ -48,7 +52,7 @@ func splitSeal(b []byte) (*Trailer, *Before, error) {
 	if end > int64(len(b)) {
 		return nil, nil, errDamaged
 	}
-	before := &Before{table: b[:at.Offset], pages: t.index.Pages, history: t.History(), pieces: map[string][]byte{}}
+	before := &Before{table: b[:at.Offset], pages: t.index.Pages, history: t.History(), pieces: map[string][]byte{}, objects: map[string]string{}}
 	if !at.holds(b[at.Offset:][:at.Size]) || !t.holdsWrites(b[at.Offset+at.Size:end]) || !bytes.Equal(hashPages(before.table, int(t.footer.PieceSize)), before.pages) {
 		return nil, nil, errDamaged
 	} else if t.HasListing() {
@@ -90,7 +94,7 @@ func (before *Before) takePrints(t *Trailer, b []byte, files iter.Seq[dataset.Fi
 			return
 		} else if size > 0 && rest[0] == 1 {
 			found = append(found, runs.Prints{File: runs.File{Name: f.Name, Size: f.Size}, Block: p.Block, Records: rest[1:size]})
-			before.pieces[f.Name] = table[:entries*hashSize]
+			before.pieces[f.Name], before.objects[f.Name] = table[:entries*hashSize], f.Object
 		}
 		table, rest = table[entries*hashSize:], rest[size:]
 	}

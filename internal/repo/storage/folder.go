@@ -140,10 +140,18 @@ func (f *Folder) write(ctx context.Context, name string, size int64, body io.Rea
 	_ = f.conform(name) // a file system may have no modes, or the file may have been cleared away
 	buf := copyBuffers.Get().(*[copyBytes]byte)
 	defer copyBuffers.Put(buf)
+	edited, _ := body.(Edited)
+	var had []byte // is nil unless the file is a clone
+	if edited != nil && f.clone(file, size, edited) {
+		had = make([]byte, copyBytes)
+	}
 	for at := int64(0); at < size; at += copyBytes {
 		part := buf[:min(size-at, copyBytes)]
 		if _, err := io.ReadFull(body, part); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
+		} else if had != nil && unmoved(edited, at, size) != "" && holds(file, at, part, had) {
+			edited.Copied(int64(len(part)))
+			continue
 		} else if _, err := file.WriteAt(part, at); err != nil {
 			return err
 		}
@@ -151,7 +159,39 @@ func (f *Folder) write(ctx context.Context, name string, size int64, body io.Rea
 			file.Advise(disk.WriteBack, at, copyBytes) // so that the disk works while the next part is read
 		}
 	}
-	return file.Sync()
+	if had != nil {
+		err = file.Truncate(size)
+	}
+	return cmp.Or(err, file.Sync())
+}
+
+// unmoved returns the object that may have the part of a body at an offset in the same place, or "".
+func unmoved(body Edited, at, size int64) string {
+	if key, from, ok := body.Origin(at, min(size-at, copyBytes)); ok && from == at {
+		return key
+	}
+	return ""
+}
+
+// clone reports whether it has made an empty file a clone of an object that has some of the body in the same place.
+func (f *Folder) clone(file disk.File, size int64, body Edited) bool {
+	for at := int64(0); at < size; at += copyBytes {
+		if key := unmoved(body, at, size); key != "" {
+			old, err := f.fsys.OpenFile(f.path(key), os.O_RDONLY)
+			if err != nil {
+				return false
+			}
+			defer old.Close()
+			return file.Clone(old) == nil
+		}
+	}
+	return false
+}
+
+// holds reports whether a file has some bytes at an offset. It reads them into buf.
+func holds(file disk.File, at int64, want, buf []byte) bool {
+	n, _ := file.ReadAt(buf[:len(want)], at)
+	return bytes.Equal(buf[:n], want)
 }
 
 // makeFolder makes a folder and those above it.

@@ -3,7 +3,13 @@ package storage
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
 	"io"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -45,7 +51,10 @@ func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Rea
 	}
 	explained := func(err error) error { return classify("writing "+key, s.Explain(err)) }
 	var algorithm types.ChecksumAlgorithm
-	if s.checksums() {
+	partSize, _ := parts(size)
+	// Some stores copy no part into an upload that has CRCs, so the parts of such an upload have MD5s instead.
+	edited := copiesParts(body, size, partSize)
+	if s.checksums() && edited == nil {
 		algorithm = types.ChecksumAlgorithmCrc32
 	}
 	upload, err := s.Client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key),
@@ -53,16 +62,32 @@ func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Rea
 	if err != nil {
 		return explained(err)
 	}
-	partSize, _ := parts(size)
 	sent := make([]types.CompletedPart, 0, (size+partSize-1)/partSize) // so it never moves
+	var cannotCopy atomic.Bool
 	err = sendParts(ctx, body, size, func(ctx context.Context, data []byte) func() error {
 		sent = append(sent, types.CompletedPart{PartNumber: new(int32(len(sent) + 1))})
 		part := &sent[len(sent)-1]
 		return func() error {
-			out, err := s.Client.UploadPart(ctx, &s3.UploadPartInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
-				PartNumber: part.PartNumber, ChecksumAlgorithm: algorithm, Body: bytes.NewReader(data)}, s.hashOnce)
+			if edited != nil && !cannotCopy.Load() {
+				if key, from, ok := edited.Origin(int64(*part.PartNumber-1)*partSize, int64(len(data))); ok {
+					if s.copyPart(ctx, upload, part, key, from, data) {
+						edited.Copied(int64(len(data)))
+						return nil
+					}
+					cannotCopy.Store(true)
+				}
+			}
+			in, option := &s3.UploadPartInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
+				PartNumber: part.PartNumber, ChecksumAlgorithm: algorithm, Body: bytes.NewReader(data)}, s.hashOnce
+			if edited != nil {
+				sum := md5.Sum(data)
+				in.ContentMD5, option = new(base64.StdEncoding.EncodeToString(sum[:])), withoutCRC
+			}
+			out, err := s.Client.UploadPart(ctx, in, option)
 			if err == nil {
-				part.ETag, part.ChecksumCRC32 = out.ETag, out.ChecksumCRC32
+				if part.ETag = out.ETag; edited == nil {
+					part.ChecksumCRC32 = out.ChecksumCRC32
+				}
 			}
 			return explained(err)
 		}
@@ -78,6 +103,33 @@ func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Rea
 		_, _ = s.Client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId}) // or else a lifecycle rule does
 	}
 	return err
+}
+
+// copiesParts returns a body that has an origin for some whole part, or else nil.
+func copiesParts(body io.Reader, size, partSize int64) Edited {
+	edited, ok := body.(Edited)
+	for at := int64(0); ok && at < size; at += partSize {
+		if _, _, found := edited.Origin(at, min(partSize, size-at)); found {
+			return edited
+		}
+	}
+	return nil
+}
+
+// copyPart has the store copy a part from another object, and reports whether the copy's ETag is the MD5 of data.
+// It is not where the store encrypts with the user's keys, and the part is then uploaded as usual, in the copy's place.
+func (s s3Store) copyPart(ctx context.Context, upload *s3.CreateMultipartUploadOutput, part *types.CompletedPart, key string, from int64, data []byte) bool {
+	out, err := s.Client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: part.PartNumber,
+		CopySource: new((&url.URL{Path: s.Bucket + "/" + s.Key + key}).EscapedPath()), CopySourceRange: new(fmt.Sprintf("bytes=%d-%d", from, from+int64(len(data))-1))})
+	if err != nil || out.CopyPartResult == nil || strings.Trim(aws.ToString(out.CopyPartResult.ETag), `"`) != fmt.Sprintf("%x", md5.Sum(data)) {
+		return false
+	}
+	part.ETag = out.CopyPartResult.ETag
+	return true
+}
+
+func withoutCRC(o *s3.Options) {
+	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 }
 
 // checksums reports whether the client sends a CRC with each write, as it does unless the operator has turned that off for a store that lacks them.

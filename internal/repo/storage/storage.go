@@ -27,6 +27,16 @@ type Store interface {
 	Delete(ctx context.Context, key string) error
 }
 
+// An Edited is a body for Create that knows which of its bytes the store may have already. A store that can copy
+// those does so, but keeps a copy only once it has compared that with the body. It still reads all of the body.
+type Edited interface {
+	io.Reader
+	// Origin returns an object, and the offset in it, that may have all of a range of the body. It may be called concurrently.
+	Origin(offset, size int64) (key string, from int64, ok bool)
+	// Copied is told of bytes that were not sent. It may be called concurrently.
+	Copied(bytes int64)
+}
+
 // An Object is an entry of a Store's listing.
 type Object struct {
 	Key  string
