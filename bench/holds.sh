@@ -27,7 +27,7 @@ go build -o "$work/" ./cmd/mete ./cmd/mete-lab
 [[ ! ${METE:-} ]] || cp "$METE" "$work/mete"
 cd "$work"
 chmod 755 .
-mkdir releases vault seals out logs holders
+mkdir releases vault seals out logs holders ended
 make_releases "$tree" "$last"
 
 cat >nginx.conf <<END
@@ -78,9 +78,9 @@ hold() { # node, release
 	local version
 	version=$(readlink -e "out/a$1/current")
 	if (($1 % 3)); then
-		"${as_nobody[@]}" ./mete run "out/a$1" -- ./job $(($2 + 3)) &>"holders/$2.a$1" &
+		"${as_nobody[@]}" ./mete run "out/a$1" -- ./job $(($2 + 3)) &>"holders/$2.a$1" && touch "ended/$2.a$1" &
 	else
-		METE_PATH=$version "${as_nobody[@]}" flock -s "$version" ./job $(($2 + 3)) &>"holders/$2.a$1" &
+		METE_PATH=$version "${as_nobody[@]}" flock -s "$version" ./job $(($2 + 3)) &>"holders/$2.a$1" && touch "ended/$2.a$1" &
 	fi
 	holders+=($!)
 	until [[ -s holders/$2.a$1 ]]; do sleep 0.05; done
@@ -116,7 +116,8 @@ done
 
 touch over
 kill $reader
-for pid in "${holders[@]}"; do wait "$pid" || fail "a job exited with $?"; done
+wait "${holders[@]}" 2>/dev/null || true # bash forgets the status of a job whose process ID has been used again
+[[ $(ls ended) == "$(ls holders)" ]] || fail "a job has failed"
 ! grep LOST seen || fail "a copy was wrong"
 for log in holders/*; do [[ $(sort -u "$log").a${log##*.a} == "${log#*/}" ]] || fail "$log saw $(sort -u "$log")"; done
 SECONDS=0
