@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -79,11 +80,23 @@ func (n *Node) saveDigests() {
 	}
 }
 
+// lastRequests is how long a node goes on serving before it restarts. Its neighbours finish at about the same time and restart
+// too, so one whose last request was cut off would find nobody to ask, and would pay the vault for that piece.
+const lastRequests = time.Second
+
 // restartsForDigests is for a job that has every piece. It reports whether the job must begin again, to check some digests. The lock is held.
 func (n *Node) restartsForDigests() bool {
 	if len(n.peerSums.late.sums) == 0 {
 		return false
 	}
-	n.restartWithSums()
+	if len(n.links) == 0 {
+		n.restartWithSums()
+		return true
+	}
+	n.after(lastRequests, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.restartWithSums()
+	})
 	return true
 }
