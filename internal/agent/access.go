@@ -78,7 +78,7 @@ func (s *versions) upgradeAccess(o *store.Overrides) error {
 	if _, err := topNote.Written(s.locked()); err != nil {
 		return nil
 	}
-	if err := o.Notice(s.path(last), !s.shutAfterTurn(last)); err != nil {
+	if err := o.Notice(s.path(last), !s.shutAfterTurn(last), ""); err != nil {
 		return disk.UnlessFull(err)
 	}
 	return topNote.Remove(s.locked())
@@ -119,7 +119,7 @@ func (s *versions) closeAsLast(v version) error {
 	o, err := s.overrides()
 	if err != nil {
 		return err
-	} else if err := o.Notice(s.path(last), !s.shutAfterTurn(last)); err != nil {
+	} else if err := o.Notice(s.path(last), !s.shutAfterTurn(last), s.path(v)); err != nil {
 		return err
 	}
 	return o.Admit(s.path(v), s.path(last), false)

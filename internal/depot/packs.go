@@ -86,23 +86,36 @@ func (d *Depot) KeptBytes() map[int]int {
 	return kept
 }
 
-// spareMembers follows a failed check of a recovered piece. If that is a settled pack, its files that
+// spareMembers follows a failed check of a piece. If that is a settled pack, its files that
 // are still intact need not be read from the vault again. The lock is held.
-func (d *Depot) spareMembers(p store.Piece) {
-	if members := d.packs[p.Root]; members != nil && p.Settled {
-		KeepMembers(d.Store, p.Index, members)
-		d.keepMembers(p.Index, members)
+func (d *Depot) spareMembers(piece int) {
+	root, settled := d.SavedRoots(piece, piece+1)[piece]
+	if !settled || !d.job.Layout.Piece(piece).Pack {
+		return
+	} else if d.packs[root] == nil {
+		past, _ := store.ReadPast(d.Folder().FS, d.Folder().Out) // or else the whole pack is fetched
+		d.packs = settledPacks(d.job, past.Records)
 	}
+	if members := d.packs[root]; members != nil {
+		KeepMembers(d.Store, piece, members)
+		d.keepMembers(piece, members)
+	}
+}
+
+// settledPacks is Packs, unless what was settled may be forged.
+func settledPacks(j *job.Job, records [][]byte) map[dataset.Hash]MemberRoots {
+	if _, core := Left(j, records); verify.Testify(j, core).Pardoned {
+		return nil
+	}
+	return Packs(records)
 }
 
 // spareCutPacks is spareMembers for those that a store has dropped as it opened. It keeps that on record, as the next opening will not know of them.
 func spareCutPacks(j *job.Job, s *store.Store, r *store.Recovered) {
 	if len(r.Cut) == 0 || !j.Layout.HasPacks() {
 		return
-	} else if _, records := Left(j, r.Records); verify.Testify(j, records).Pardoned { // or what was settled may be forged
-		return
 	}
-	packs := Packs(r.Records)
+	packs := settledPacks(j, r.Records)
 	for _, p := range r.Cut {
 		if members := packs[p.Root]; members != nil {
 			KeepMembers(s, p.Index, members)
@@ -110,13 +123,11 @@ func spareCutPacks(j *job.Job, s *store.Store, r *store.Recovered) {
 	}
 }
 
-// GiveUp takes the place of a Load for a piece that stays unreadable. Of a pack, the files that are sound are spared.
+// GiveUp takes the place of a Load for a piece that stays unreadable, or that the disk itself has wrong. Of a pack, the files that are sound are spared.
 func (d *Depot) GiveUp(piece int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if p, ok := d.unchecked[piece]; ok {
-		d.spareMembers(p)
-	}
+	d.spareMembers(piece)
 }
 
 // KeptChunks counts those that a Reading of a pack found here, and so did not pay for. It is 0 for any other piece.

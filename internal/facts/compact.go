@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
@@ -100,11 +102,25 @@ var errStaleBase = errors.New("the base must be written anew")
 // A compaction is one call of Compact, whose caller holds syncing and writing.
 type compaction struct {
 	*Log
-	judge *Judge
-	read  ReadFunc
-	was   Summary
-	heirs []*Log
-	large bool
+	judge   *Judge
+	read    ReadFunc
+	was     Summary
+	heirs   []*Log
+	large   bool
+	reading sync.Mutex
+}
+
+// concluded is what is kept of some files.
+type concluded struct {
+	facts       []Fact
+	retractions []Retraction
+	err         error
+}
+
+func (c *compaction) readInTurn(file int, offset int64, buf []byte) error {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return c.read(file, offset, buf)
 }
 
 // run concludes the facts of every file, or with keepBase only of those that have any outside the base.
@@ -179,6 +195,9 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 		defer c.folder.Remove(d.names[:]...)
 		defer d.Close()
 	}
+	if err != nil {
+		return err
+	}
 	files := c.judge.job.Files
 	names, wide := dataset.NewIndex(files), 0
 	for _, r := range slices.Backward(c.was.Retractions) {
@@ -189,16 +208,25 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 			next.frames = append(retractionFrame(r), next.frames...)
 		}
 	}
-	for file := 0; file < len(files) && err == nil; file++ {
-		older, err1 := base.Of(file)
-		newer, err2 := tail.Of(file)
-		if err = cmp.Or(err1, err2); err == nil && len(older)+len(newer) > 0 {
-			facts, more := c.judge.conclude(file, append(older, newer...), c.read, c.was.Clock)
-			for _, r := range more {
-				next.Retract(r)
+	const run = 256 // files
+	for done := range background.Ahead((len(files)+run-1)/run, func(n int, done concluded) concluded {
+		done = concluded{facts: done.facts[:0]}
+		for file := n * run; file < min(n*run+run, len(files)); file++ {
+			older, err1 := base.Of(file)
+			newer, err2 := tail.Of(file)
+			if done.err = cmp.Or(done.err, err1, err2); len(older)+len(newer) > 0 {
+				facts, more := c.judge.conclude(file, append(older, newer...), c.readInTurn, c.was.Clock)
+				done.facts, done.retractions = append(done.facts, c.judge.Prune(file, facts)...), append(done.retractions, more...)
 			}
-			bulk.urgent = true // the second file must be whole, and durable
-			err = bulk.Add(c.judge.Prune(file, facts)...)
+		}
+		return done
+	}) {
+		for _, r := range done.retractions {
+			next.Retract(r)
+		}
+		bulk.urgent = true // the second file must be whole, and durable
+		if err = cmp.Or(err, done.err, bulk.Add(done.facts...)); err != nil {
+			return err
 		}
 	}
 	clock := max(c.was.Clock, next.summary.Clock)

@@ -153,6 +153,26 @@ func TestAFileThatHasRottedIsNotReusedInAChangedPack(t *testing.T) {
 	})
 }
 
+// The damage moves no time, so under a seal it is found only by the last pass. One pack has changed too, and the other has not.
+func TestDamageThatTheLastPassFindsCostsOnlyTheDamagedFiles(t *testing.T) {
+	t.Parallel()
+	withSmallTree(t, "seal", func(s *smallTree) {
+		for _, p := range s.Peers {
+			for _, n := range []int{10, 249, 251} {
+				path := filepath.Join(p.Out, smallName(n))
+				was, err := os.Stat(path)
+				s.Must(err)
+				s.Must(os.WriteFile(path, make([]byte, was.Size()), 0o644))
+				s.Must(os.Chtimes(path, was.ModTime(), was.ModTime()))
+			}
+		}
+		s.put(smallName(250), []byte("changed"))
+		if read := s.sync(s.Peers); len(read) != 4 {
+			s.Errorf("the fleet read %v", read)
+		}
+	})
+}
+
 func TestUnchangedFilesOfAPackDoNotUseUpMaxReads(t *testing.T) {
 	t.Parallel()
 	withSmallTree(t, "crash", func(s *smallTree) {

@@ -68,6 +68,9 @@ type knowledge struct {
 	logs         []factLog // the oldest first, and the job's own last
 	own, foreign *facts.Index
 	renamed      map[string][]int32 // by each other name that a file has facts under
+	// rest has, encoded, the facts that may lead to bytes under another name or in another place. It is given up if those are many.
+	rest      []restFacts
+	restBytes int
 }
 
 func (k *knowledge) close() {
@@ -100,13 +103,9 @@ func (k *knowledge) add(folder state.Folder, own, last bool) {
 // each calls visit with the facts in all the logs, a file's at a time, and with the index that they belong in.
 func (k *knowledge) each(visit func(factLog, *facts.Index, []facts.Fact)) error {
 	for _, log := range k.logs {
-		index := k.foreign
-		if log.own {
-			index = k.own
-		}
 		visitAll := func(record []facts.Fact) {
 			for some := range facts.ByFile(record) {
-				visit(log, index, some)
+				visit(log, k.indexOf(log), some)
 			}
 		}
 		var err error
@@ -120,6 +119,47 @@ func (k *knowledge) each(visit func(factLog, *facts.Index, []facts.Fact)) error 
 		}
 	}
 	return nil
+}
+
+type restFacts struct {
+	log     factLog
+	encoded []byte
+}
+
+const mostRestBytes = 4 << 20
+
+// keepRest follows the first reading of some facts.
+func (k *knowledge) keepRest(log factLog, some []facts.Fact) {
+	if k.restBytes > mostRestBytes {
+		k.rest = nil
+		return
+	} else if len(k.rest) == 0 || k.rest[len(k.rest)-1].log != log {
+		k.rest = append(k.rest, restFacts{log: log})
+	}
+	r := &k.rest[len(k.rest)-1]
+	had := len(r.encoded)
+	r.encoded = facts.Encode(r.encoded, some)
+	k.restBytes += len(r.encoded) - had
+}
+
+// eachOfRest is each, but may leave out the facts that learn has not kept.
+func (k *knowledge) eachOfRest(visit func(factLog, *facts.Index, []facts.Fact)) error {
+	if k.restBytes > mostRestBytes {
+		return k.each(visit)
+	}
+	for _, r := range k.rest {
+		for some := range facts.ByFile(facts.Decode(r.encoded)) {
+			visit(r.log, k.indexOf(r.log), some)
+		}
+	}
+	return nil
+}
+
+func (k *knowledge) indexOf(log factLog) *facts.Index {
+	if log.own {
+		return k.own
+	}
+	return k.foreign
 }
 
 // learn reads the logs of the job and of all its places.
@@ -155,7 +195,12 @@ func (h *importer) learn() error {
 	find := names.Finder()
 	err := k.each(func(log factLog, index *facts.Index, some []facts.Fact) {
 		file, ok := find(some[0].File.Name)
-		if !ok || !h.lacksFile(file) {
+		lacks := ok && h.lacksFile(file)
+		// A small file that has stayed, and that no hash leads to, is found by its own root; see index.
+		if !lacks || !j.Layout.Packed(file) || !some[0].Why.Final || some[0].File.Checksum.Known() || !k.judge.Same(file, some[0]) || j.Rule == job.Seal && !facts.IsRoot(j, file, some[0]) {
+			k.keepRest(log, some)
+		}
+		if !lacks {
 			return
 		} else if log.last {
 			h.noteLast(file, some)
@@ -268,7 +313,7 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 	}
 	slices.SortFunc(leads, func(a, b lead) int { return cmp.Compare(a.clue, b.clue) })
 	followed := map[uint64][]string{}
-	return k.each(func(_ factLog, index *facts.Index, some []facts.Fact) {
+	return k.eachOfRest(func(_ factLog, index *facts.Index, some []facts.Fact) {
 		was := some[0].File
 		namesake, stays := names.Find(was.Name)
 		// Under the direct rule no index finds the pieces of a file that has taken another's name.

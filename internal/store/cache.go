@@ -29,7 +29,7 @@ type cache struct {
 }
 
 func newCache(files *files) *cache {
-	c := &cache{files: files, absent: !disk.HasCache(files.fs, files.dir)}
+	c := &cache{files: files, absent: !files.hasCache}
 	if !c.absent && files.layout.Bytes() > cacheBytes {
 		c.queued = make([]bool, files.layout.Pieces())
 	}

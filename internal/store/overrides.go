@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/disk"
 	"mete/internal/overrides"
+	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
@@ -136,13 +137,31 @@ func (o *Overrides) open(out string, p Policy) (*standing, error) {
 }
 
 // Notice records what the operator has changed in the copy that is in use, or has been until now. It can leave out the top.
-func (o *Overrides) Notice(out string, withTop bool) error {
+// next is the copy that is about to come into use, if any.
+func (o *Overrides) Notice(out string, withTop bool, next string) error {
 	defer o.lock()()
 	c, err := o.open(out, Policy{})
 	if c == nil {
 		return err
 	}
-	return c.noticeAndSave(scrutiny{trusted: true, only: func(name string, _ grant) bool { return withTop || name != "" }})
+	unshared := o.notSharedWith(next)
+	return c.noticeAndSave(scrutiny{trusted: true, lazily: withTop, only: func(name string, g grant) bool { return withTop && unshared(name, g) || !withTop && name != "" }})
+}
+
+// notSharedWith chooses the entries of one copy that are not the same file, with the same grant, in another. A switch need not look
+// at any other: a chmod of it holds in both, and the next Watch takes that for the operator's wish.
+func (o *Overrides) notSharedWith(other string) func(name string, g grant) bool {
+	var grants *sorted.Map[grant]
+	if h, err := newHome(disk.OS, other); err == nil && other != "" && disk.OwnsFolder(h.dir) {
+		grants, _ = h.readGrants(state.Granted)
+	}
+	return func(name string, g grant) bool {
+		if grants == nil || g.Folder || g.Unknown || name == "" {
+			return true
+		}
+		there, _ := grants.Get(name)
+		return there != g
+	}
 }
 
 // NoticeSome records where the operator has closed some names of a copy that an earlier release made.
@@ -187,7 +206,11 @@ func (o *Overrides) Admit(out, other string, foreign bool) error {
 	if c == nil {
 		return err
 	}
-	if err := c.notice(scrutiny{}); err != nil {
+	how := scrutiny{}
+	if !foreign {
+		how.only, how.lazily = o.notSharedWith(other), true
+	}
+	if err := c.notice(how); err != nil {
 		return err
 	}
 	if foreign {

@@ -30,19 +30,51 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 	stored := t.storedExtents(extents)
 	fsys, release := disk.Keeping(t.fs)
 	defer release()
+	var made []dataset.Extent
 	for n, e := range extents {
 		part := data[e.At-offset:][:e.Size]
 		if stored != nil && stored[n].Done && bytes.Equal(stored[n].Into, part) {
 			t.changed(e.File)
 			continue
 		}
-		created, err := t.createWhole(fsys, e.File, part)
-		if err == nil && !created {
+		created, err := t.createWhole(fsys, e.File, e.Size)
+		if created {
+			made = append(made, e)
+		} else if err == nil {
 			err = t.rewrite(e, part)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := t.fill(fsys, made, func(e dataset.Extent) []byte { return data[e.At-offset:][:e.Size] }); err != nil {
+		return err
+	}
+	for _, e := range made {
+		if err := setTime(fsys, t.stagedName(e.File), t.layout.Files[e.File]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fill writes the bytes of some new files. A disk lays files out in the order of their first writes, so packs take turns
+// at that. Each can then be read back in a few requests, where it would otherwise need one for every few files.
+func (t *files) fill(fsys disk.FS, made []dataset.Extent, bytesOf func(dataset.Extent) []byte) error {
+	if t.hasCache {
+		t.filling.Lock()
+		defer t.filling.Unlock()
+	}
+	for _, e := range made {
+		f, err := disk.OpenBriefly(fsys, t.stagedName(e.File), os.O_RDWR)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteAt(bytesOf(e), 0)
+		if err = cmp.Or(err, f.Close()); err != nil {
+			return err
+		}
+		t.changed(e.File)
 	}
 	return nil
 }
@@ -93,26 +125,26 @@ func (t *files) using(file int, use func(name string) error) error {
 	return use(t.name(file))
 }
 
-// createWhole makes a file on the stage, with its bytes and its time. It does nothing,
-// and reports false, if data is not the whole file or the file is somewhere already.
-func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, err error) {
+// createWhole makes an empty file on the stage, which is about to get so many bytes. It does nothing, and
+// reports false, if those are not the whole file, or the file is somewhere already and is not another copy's.
+func (t *files) createWhole(fsys disk.FS, file, size int) (created bool, err error) {
 	err = t.using(file, func(name string) error {
-		if t.each[file].staged || t.published || int64(len(data)) != t.layout.Files[file].Size {
+		state := &t.each[file]
+		if state.staged && state.origin != hardLinked || t.published || int64(size) != t.layout.Files[file].Size {
 			return nil
+		} else if state.staged || state.origin == outdated {
+			last := disk.Join(t.lastCopy(), t.layout.Files[file].Name)
+			if t.install(file, nil); state.staged { // it is damaged, which must not pass for an edit of the last copy
+				_ = t.relinking(last, func() error { return fsys.Remove(name) })
+			}
+			state.staged, state.origin = false, outdated
 		}
 		f, err := t.createBriefly(fsys, file, name)
 		if err != nil {
 			return err
 		}
-		t.each[file].origin = madeWhole
-		if created = true; len(data) > 0 {
-			_, err = f.WriteAt(data, 0)
-		}
-		if err = cmp.Or(err, f.Close()); err != nil {
-			return err
-		}
-		t.changed(file)
-		return setTime(fsys, name, t.layout.Files[file])
+		state.origin, created = madeWhole, true
+		return f.Close()
 	})
 	return created, err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io/fs"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/state"
@@ -66,6 +67,20 @@ func (p Policy) NoteOwnVault(out string) {
 	if !p.KnowsOwnVault(out) {
 		_ = answersNote.Write(p.notesOf(out), []byte{1}) // or else a later run may go by the seal
 	}
+}
+
+// AskEarly comes before the last pass. The caller runs the result beside that pass, so that the next Publish need not wait for the vault.
+func (s *Store) AskEarly() (ask func()) {
+	answer := sync.OnceValue(s.askLateModes)
+	s.asked.Store(&answer)
+	return func() { answer() }
+}
+
+func (s *Store) takeLateModes() lateModes {
+	if answer := s.asked.Swap(nil); answer != nil {
+		return (*answer)()
+	}
+	return s.askLateModes()
 }
 
 func (h home) askLateModes() lateModes {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"hash/maphash"
 	"slices"
 
@@ -119,4 +120,9 @@ func (s *survey) checkUnlisted(fsys disk.FS, name string, found bool) error {
 		}
 	}
 	return nil
+}
+
+// ListAhead reads the stage's folders, so that Publish finds them in memory. It is for a stage that came from the twin.
+func (s *Store) ListAhead(ctx context.Context) {
+	_ = disk.WalkNames(s.fs, s.files.stage, func(disk.FS, string, disk.Info) error { return ctx.Err() })
 }

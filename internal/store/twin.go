@@ -13,9 +13,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/state"
 )
@@ -91,13 +90,15 @@ func (b *twinBuilder) build(r *receipt) (err error) {
 		err = h.fs.SyncDir(h.dir)
 	}
 	for name, e := range r.entries.All() {
-		if err != nil {
+		if err = cmp.Or(err, b.step()); err != nil {
 			break
-		} else if b.entries++; b.entries%(twinSyncFiles/16) == 0 {
-			err = plan.Step()
 		}
-		if err == nil {
-			err = b.add(name, e)
+		err = b.add(name, e)
+	}
+	for name, e := range r.entries.All() { // most folders keep their times, and to set one costs the next job a block
+		if err == nil && e.Type.IsDir() {
+			info, _, _ := disk.StatIn(h.fs, h.out, name)
+			err = cmp.Or(setTime(h.fs, disk.Join(b.top, name), dataset.File{ModTime: info.Modified}), b.step())
 		}
 	}
 	if _, begun, _ := disk.Stat(h.fs, b.top); !begun || b.broken {
@@ -106,6 +107,14 @@ func (b *twinBuilder) build(r *receipt) (err error) {
 		return unsynced
 	}
 	return cmp.Or(err, h.fs.Move(b.top, h.path(state.Twin)))
+}
+
+// step follows the work on one entry.
+func (b *twinBuilder) step() error {
+	if b.entries++; b.entries%(twinSyncFiles/16) == 0 {
+		return b.plan.Step()
+	}
+	return nil
 }
 
 type twinBuilder struct {
@@ -231,28 +240,29 @@ func (s *Store) TakeTwin() error {
 	}
 	// It is weeded under a name that any later opening clears away, since a stray on the stage would pass for somebody's work.
 	taken := s.path("twin" + disk.TempSuffix)
-	if s.fs.Move(twin, taken) != nil {
+	last, _ := homeIn(state.At(s.fs, s.lastCopy())).readReceipt(state.Published) // which has every name in the twin, so that no folder need be read
+	if last == nil || s.fs.Move(twin, taken) != nil {
 		return nil // the job does without
 	}
 	t.relisted(filepath.Dir(twin)) // or else a power cut could give it back its name, with the job's writes
-	var mu sync.Mutex
-	var unwanted []string
-	err = disk.WalkNames(s.fs, taken, func(_ disk.FS, name string, info disk.Info) error {
+	err = eachEntry(s.fs, last.entries, func(fsys disk.FS, name string, e entry) error {
 		file, listed := t.index.Find(name)
-		switch {
-		case info.Type == 0 && listed && regular(s.layout.Files[file]) && s.layout.Files[file].Size > 0:
-			t.each[file].staged, t.each[file].origin = true, fromTwin
-		case !info.Type.IsDir() || name != "" && !t.index.HasBelow(name):
-			mu.Lock()
-			defer mu.Unlock()
-			unwanted = append(unwanted, strings.Clone(name))
+		if e.Type == 0 && listed && regular(s.layout.Files[file]) && s.layout.Files[file].Size > 0 {
+			if info, there, err := disk.StatIn(fsys, taken, name); !there {
+				return err
+			} else if info.Type == 0 {
+				t.each[file].staged, t.each[file].origin = true, fromTwin
+				return nil
+			}
+		} else if e.Type.IsDir() && (name == "" || t.index.HasBelow(name)) {
+			return nil
+		}
+		t.relisted(disk.Join(taken, disk.Parent(name)))
+		if err := disk.RemoveAll(s.fs, disk.Join(taken, name)); !disk.Missing(err) { // its folder may be going too
+			return err
 		}
 		return nil
 	})
-	for i := 0; i < len(unwanted) && err == nil; i++ {
-		t.relisted(disk.Join(taken, disk.Parent(unwanted[i])))
-		err = disk.RemoveAll(s.fs, disk.Join(taken, unwanted[i]))
-	}
 	if err == nil {
 		err = t.sync(s.journal.File())
 	}
@@ -322,7 +332,10 @@ func (s *Store) ReleaseTwin() error {
 			t.each[file].cloned.Store(true)
 			return nil
 		}
-		t.each[file].staged = false
+		if t.each[file].staged = false; s.layout.Packed(file) {
+			t.each[file].origin = outdated
+			return nil
+		}
 		return fsys.Remove(t.stagedName(file))
 	})
 }

@@ -1,0 +1,69 @@
+package facts
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/disk/memfs"
+	"mete/internal/job"
+	"mete/internal/state"
+)
+
+// Each night changes a twentieth of the files. Its compaction is first cut short by a power cut, at each of its steps in turn.
+func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
+	const files, changed, nights = 2000, 100, 12
+	mem, versions := memfs.New(), make([]int, files)
+	check(t, state.At(mem, "/out").Create())
+	check(t, state.At(mem, "/out").SyncParents())
+	hashOf := func(file int) dataset.Hash { return dataset.Hash{1, byte(file), byte(versions[file])} }
+	bases := map[uint64]bool{}
+	for night := range nights {
+		spec := job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 1, Rule: job.Crash}
+		for file := range files {
+			if night == 0 || file/changed == night {
+				versions[file] = night + 1
+			}
+			spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("%04d", file), Size: 10, Version: fmt.Sprint(file, "-of-night-", versions[file])})
+		}
+		j, err := job.New(spec)
+		check(t, err)
+		l, err := Open(state.At(mem, "/out"))
+		check(t, err)
+		for file, f := range j.Files {
+			if versions[file] == night+1 {
+				check(t, l.Add(Fact{Key(f), 0, 10, j.HasherOf(file), hashOf(file), &Evidence{Kind: Told, Job: IDOf(j.ID)}}))
+			}
+		}
+		check(t, l.Sync())
+		check(t, l.Close())
+		for steps, finished := 0, false; !finished; steps++ {
+			cut := mem.Clone()
+			folder := state.At(cut, "/out")
+			l, err := Open(folder)
+			check(t, err)
+			cut.CrashAfter(steps)
+			finished = l.Compact(j, Terms{}, nil, nil) == nil && !cut.Stopped()
+			cut.Crash(rand.New(rand.NewPCG(1, uint64(steps))))
+			named, all := map[string]bool{}, 0
+			_, err = Scan(folder, func(some []Fact) {
+				for _, f := range some {
+					file, _ := strconv.Atoi(f.File.Name)
+					if all++; f.Hash == hashOf(file) && (f.Why.Final || !finished) {
+						named[f.File.Name] = true
+					}
+				}
+			})
+			if check(t, err); len(named) != files || finished && all > files*4/3 {
+				t.Fatalf("night %d, cut after %d steps: %d facts name %d files of %d", night, steps, all, len(named), files)
+			} else if finished {
+				mem, bases[BaseID(folder)] = cut, true
+			}
+		}
+	}
+	if len(bases) < 2 || len(bases) > nights/3 || bases[0] {
+		t.Errorf("%d nights had the bases %v", nights, bases)
+	}
+}
