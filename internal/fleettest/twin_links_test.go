@@ -38,7 +38,7 @@ func TestNightsOfManySmallFilesCostWhatChanged(t *testing.T) {
 				}
 			}
 			for _, p := range f.Peers {
-				Until(func() bool { return p.Count(switchedEvent) > len(sums) }) // the last version is pruned under any reader
+				Until(func() bool { return p.Count(switchedEvent) > len(sums) }) // the test has edited the last version
 				p.AwaitCurrent()
 			}
 			if !Until(func() bool { _, err := os.Stat(state.Twin.In(state.Dir(current()))); return err == nil }) {
