@@ -41,39 +41,23 @@ func stagedNames(job, home string) (ours func(name string) bool, err error) {
 	return ours, err
 }
 
-// salvageEarlier sets aside what others have put into the earlier jobs, before a publish removes those.
-func salvageEarlier(out string, p store.Policy) error {
+// salvageStages sets aside what others have put into the stages of the earlier jobs, and with own into that of the job in place, before those are removed.
+func salvageStages(out string, p store.Policy, own bool) error {
 	jobs, err := store.Archived(out)
+	if own {
+		jobs = append(jobs, store.ArchivedJob{Out: out})
+	}
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		if exists(state.StagePath(jobs[i].Out)) {
 			var ours func(string) bool
-			if ours, err = stagedNames(jobs[i].Out, out); err == nil {
+			if ours, err = stagedNames(jobs[i].Out, out); err == nil && jobs[i].Out == out {
+				err = store.Salvage(nil, out, ours)
+			} else if err == nil {
 				err = store.SalvageArchived(out, jobs[i], p, ours)
 			}
 		}
 	}
 	return err
-}
-
-// ReclaimUnrecorded is Reclaim for a copy whose record is lost. Each file of it that may have been written to counts as edited.
-func ReclaimUnrecorded(out string) error { return store.Reclaim(nil, out, matchesNothing) }
-
-// reclaimAbandoned comes before an output whose record is lost is discarded with its state.
-func reclaimAbandoned(out string, p store.Policy) error {
-	out, err := state.Locate(out)
-	if err == nil {
-		err = salvageEarlier(out, p)
-	}
-	if err == nil && exists(state.StagePath(out)) {
-		var ours func(string) bool
-		if ours, err = stagedNames(out, out); err == nil {
-			err = store.Salvage(nil, out, ours)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return ReclaimUnrecorded(out)
 }
 
 // dropUnrecorded removes mete's own files from an archived job whose record is lost, and reports whether there were any.

@@ -29,9 +29,9 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 	out, j := save(t, newJob(t, nil), 21, true), newJob(t, versioned(2))
 	inherit(t, out, j)
 	work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 21) })
-	meta, _, _, err := store.Inspect(nil, out)
+	past, err := store.ReadPast(nil, out)
 	check(t, err)
-	st, _, err := store.Open(store.Options{FS: dying{disk.OS}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+	st, _, err := store.Open(store.Options{FS: dying{disk.OS}, Out: out, Job: j.ID, Layout: j.Layout, Meta: past.Meta})
 	check(t, err)
 	killed := make(chan struct{})
 	go func() {
@@ -91,10 +91,10 @@ func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(out, "a"), []byte(edit), 0o644))
 			inherit(t, out, j)
 			work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 21) })
-			meta, _, _, err := store.Inspect(nil, out)
+			past, err := store.ReadPast(nil, out)
 			check(t, err)
 			left := -1
-			st, _, err := store.Open(store.Options{FS: mortal{disk.OS, &left, exchange}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+			st, _, err := store.Open(store.Options{FS: mortal{disk.OS, &left, exchange}, Out: out, Job: j.ID, Layout: j.Layout, Meta: past.Meta})
 			check(t, err)
 			left = steps
 			over := make(chan struct{})

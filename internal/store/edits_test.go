@@ -12,10 +12,10 @@ import (
 
 // reclaim runs Reclaim as for files that have all lost their bytes, and returns how many it would have hashed.
 func (at site) reclaim() (asked int) {
-	must(at.t, store.Reclaim(at.fs, at.out, func(string) bool {
+	must(at.t, store.Reclaim(at.fs, at.out, store.Checking(func(string) bool {
 		asked++
 		return false
-	}))
+	})))
 	return asked
 }
 
@@ -98,7 +98,7 @@ func TestASingleFileOpensWithItsSourceThoughItHadToBeHashed(t *testing.T) {
 	at, mem := inMemory(t)
 	mem.SetQuirks(memfs.Quirks{HidesWrites: true})
 	at.finish(newJob("1", dataset.File{Size: 10, Mode: 0o600}))
-	must(t, store.Reclaim(mem, at.out, func(string) bool { return true }))
+	must(t, store.Reclaim(mem, at.out, store.Checking(func(string) bool { return true })))
 	at.finish(newJob("2", dataset.File{Size: 10, Mode: 0o644}))
 	equal(t, "its mode", at.stat("").Perm, 0o644)
 }
@@ -109,7 +109,7 @@ func TestAnEditToTwoLinkedFilesOfOneCopyIsInDoubt(t *testing.T) {
 	at, disk := inMemory(t)
 	at.finish(newJob("1", dataset.File{Name: "a", Size: 9, ModTime: second}, dataset.File{Name: "b", Size: 9, ModTime: second}))
 	must(t, errors.Join(disk.Remove(at.out+"/b"), disk.Link(at.out+"/a", at.out+"/b")))
-	must(t, store.Reclaim(disk, at.out, func(string) bool { return true })) // as a rerun does
+	must(t, store.Reclaim(disk, at.out, store.Checking(func(string) bool { return true }))) // as a rerun does
 	at.scribble(at.out+"/a", 0)
 	must(t, disk.SetTime(at.out+"/a", second))
 	at.reclaim()

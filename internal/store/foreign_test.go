@@ -24,10 +24,10 @@ func twoTables(version string) *job {
 // run does what a peer does to go from one job to the next, as far as the disk lets it. With no next, the copy is pruned.
 func (at site) run(mem *memfs.FS, last, next *job, p store.Policy) error {
 	reclaim := func() error {
-		return store.Reclaim(mem, at.out, func(name string) bool {
+		return store.Reclaim(mem, at.out, store.Checking(func(name string) bool {
 			data, _ := mem.ReadFile(filepath.Join(at.out, name))
 			return bytes.Equal(data, last.output()[name]) || next != nil && bytes.Equal(data, next.output()[name])
-		})
+		}))
 	}
 	if next == nil {
 		return cmp.Or(reclaim(), store.Discard(mem, at.out, store.Policy{}))

@@ -185,7 +185,7 @@ func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
 		j, closed := newJob("1", files...), disk.Access{Perm: 0o540, Group: 44, ACL: "list"}
 		at.finish(j)
 		must(t, mem.SetAccess(at.out+"/big", closed))
-		must(t, store.Reclaim(mem, at.out, func(string) bool { return true })) // or else the chmod could hide an edit
+		must(t, store.Reclaim(mem, at.out, store.Checking(func(string) bool { return true }))) // or else the chmod could hide an edit
 		mem.SetLimit(mem.Used() + 1000)
 		must(t, mem.Rot(at.out+"/big", seeded(1)))
 		s, _ := at.open(j)

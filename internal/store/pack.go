@@ -62,8 +62,8 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 // at that. Each can then be read back in a few requests, where it would otherwise need one for every few files.
 func (t *files) fill(fsys disk.FS, made []dataset.Extent, bytesOf func(dataset.Extent) []byte) error {
 	if t.hasCache {
-		t.filling.Lock()
-		defer t.filling.Unlock()
+		t.filling <- struct{}{}
+		defer func() { <-t.filling }()
 	}
 	for _, e := range made {
 		f, err := disk.OpenBriefly(fsys, t.stagedName(e.File), os.O_RDWR)

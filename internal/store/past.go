@@ -28,12 +28,6 @@ type Past struct {
 	Fickle map[int]bool
 }
 
-// Inspect is ReadPast without the records.
-func Inspect(fsys disk.FS, out string) (meta []byte, pieces []Piece, published bool, err error) {
-	p, err := ReadPast(fsys, out)
-	return p.Meta, p.Pieces, p.Published, err
-}
-
 // ReadPast reads an output's record. It changes nothing and checks no data. If there
 // is no state, the error wraps fs.ErrNotExist. A nil fsys means OS.
 func ReadPast(fsys disk.FS, out string) (Past, error) { return ReadPastPages(fsys, out, nil) }

@@ -32,7 +32,7 @@ func TestReclaimAfterAKilledPublishSetsNothingAside(t *testing.T) {
 		s.Publish()
 		killed = disk.Stopped()
 		disk.Kill()
-		must(at.t, store.Reclaim(disk, at.out, func(string) bool { return true }))
+		must(at.t, store.Reclaim(disk, at.out, store.Checking(func(string) bool { return true })))
 		at.finish(tree("3"))
 		equal(at.t, "set aside", len(at.setAside()), 0)
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"io/fs"
-	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/state"
@@ -71,14 +70,14 @@ func (p Policy) NoteOwnVault(out string) {
 
 // AskEarly comes before the last pass. The caller runs the result beside that pass, so that the next Publish need not wait for the vault.
 func (s *Store) AskEarly() (ask func()) {
-	answer := sync.OnceValue(s.askLateModes)
+	answer := make(chan lateModes, 1)
 	s.asked.Store(&answer)
-	return func() { answer() }
+	return func() { answer <- s.askLateModes() }
 }
 
 func (s *Store) takeLateModes() lateModes {
 	if answer := s.asked.Swap(nil); answer != nil {
-		return (*answer)()
+		return <-*answer
 	}
 	return s.askLateModes()
 }

@@ -38,7 +38,7 @@ func TestNewStampsDoNotMakeAFolderOldEnough(t *testing.T) {
 	r := newReceipt(dataset.Hash{})
 	r.stage = top.ID
 	r.add("data", entry{details: details{Changed: 1}})
-	if err := cmp.Or(h.writeReceipt(state.Published, r), Reclaim(nil, h.out, func(string) bool { return true })); err != nil {
+	if err := cmp.Or(h.writeReceipt(state.Published, r), Reclaim(nil, h.out, Checking(func(string) bool { return true }))); err != nil {
 		t.Fatal(err)
 	}
 	if r, err = h.readReceipt(state.Published); r == nil || h.made(r, h.out) {

@@ -2,14 +2,16 @@ package replica
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/sorted"
 )
 
-func TestTheOutgoingFilesAreJudgedWithoutTheOthers(t *testing.T) {
+func TestFilesInDoubtAreJudgedByTheirFactsAlone(t *testing.T) {
 	t.Parallel()
 	for _, rule := range []job.Rule{job.Quorum, job.Crash} {
 		release := func(version string) *job.Job {
@@ -24,15 +26,16 @@ func TestTheOutgoingFilesAreJudgedWithoutTheOthers(t *testing.T) {
 		}
 		first := release("1")
 		out := save(t, first, first.Layout.Pieces(), true)
-		few := open(t, out).outgoing(release("2"))
-		if len(few.Job.Files) != 2 || !few.matcher(t.Context())("b/c") || !few.matcher(t.Context())("empty") {
-			t.Errorf("under the %v rule it does not know just the changed file and the empty one: %v", rule, few.Job.Files)
+		doubted := sorted.NewSet()
+		doubted.Add("b/c")
+		doubted.Add("empty")
+		intact, err := byFacts(t.Context(), out)(out, doubted)
+		if check(t, err); !intact("b/c") || !intact("empty") {
+			t.Errorf("under the %v rule it does not know a file, or an empty one", rule)
 		}
-		if rot(t, filepath.Join(out, "b/c"), 1000); few.matcher(t.Context())("b/c") {
+		check(t, os.WriteFile(filepath.Join(out, "empty"), []byte("x"), 0))
+		if rot(t, filepath.Join(out, "b/c"), 1000); intact("b/c") || intact("empty") {
 			t.Error("an edit went unseen")
-		}
-		if done, _ := few.reclaimAlone(t.Context()); done {
-			t.Error("it judged a copy that is not on its way out")
 		}
 	}
 }
