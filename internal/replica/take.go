@@ -222,6 +222,9 @@ func (t *taking) take(s *span, piece int, x assembly) error {
 		return err
 	}
 	t.arrive(piece, root, v)
+	t.mu.Lock()
+	t.known.keepRest(factLog{own: true}, found) // the new roots lead to these bytes too
+	t.mu.Unlock()
 	return t.record(found...)
 }
 
