@@ -61,8 +61,8 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 		c.report(wrong)
 	}()
 	pause := longPause
-	if overlap { // The first guess is that the disk reads half as fast again as the data comes.
-		f.startAt, pause = c.total*2/3, shortPause
+	if overlap { // The first guess is that the disk reads a little faster than the data comes.
+		f.startAt, pause = c.total/8*7, shortPause
 	}
 	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
 		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && !f.overlap() {

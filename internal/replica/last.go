@@ -58,7 +58,7 @@ func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool 
 		was := f.File
 		if !f.Why.Final || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
 			continue
-		} else if finished = append(finished, was); h.job.Rule == job.Seal && was.Version != is.Version && was.Object == is.Object &&
+		} else if finished = append(finished, was); h.job.Rule == job.Seal && was.Version != is.Version && (was.Object == is.Object || seal.NamedVersion(*is)) &&
 			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !facts.Relabelled(*was, *is) {
 			sealedOver = append(sealedOver, was)
 		}
