@@ -39,6 +39,8 @@ func (d *Depot) draft(r *Reading) {
 	var guessed []dataset.Extent
 	if r.prepared && d.mayDraft(r.Piece) {
 		guessed = d.earlier.(Drafter).Draft(r.Piece, r.Data, func() []byte { return d.soundLast(r.Piece) })
+	} else if r.prepared && d.Patching.Ahead != nil {
+		d.Patching.Ahead(r.Piece)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
@@ -38,6 +39,11 @@ func (d *Depot) InPlace(piece int) []dataset.Hash {
 type Patching struct {
 	// Last returns the bytes in a piece's place, which must not be changed, if those should be the last version's. Otherwise it returns nil.
 	Last func(piece int) []byte
+	// Ahead comes just before a piece is read from the vault. It may wait for the disk.
+	Ahead func(piece int)
+	// Unread is for data that has only some changed blocks of a piece, at these offsets in its file. If an earlier check vouches for the piece's place, it calls
+	// patch with the part of the digest that lies there, for that of the piece. If that succeeds, data may be stored as unread until forget is called. Otherwise forget is nil.
+	Unread func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func())
 	// Encode is told of a piece that this peer has read from the vault, with what lay in its place if that is known.
 	Encode func(piece int, root dataset.Hash, data, last []byte)
 }

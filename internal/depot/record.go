@@ -3,6 +3,7 @@ package depot
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"mete/internal/background"
 	"mete/internal/dataset"
@@ -73,7 +74,7 @@ func ReadPast(out string) (Past, error) {
 
 // aliasFrom has the store keep its own writes from the watches on large files.
 func aliasFrom(out string) int64 {
-	if tripwire.CanWatch(state.Dir(out)) {
+	if tripwire.CanWatch(state.Dir(out)) || tripwire.CanWatch(filepath.Dir(out)) { // a new job has no state folder yet
 		return readback.LargeFile
 	}
 	return 0

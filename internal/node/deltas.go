@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/digest"
 	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/mesh"
@@ -43,7 +44,13 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		}
 		return kept.Patching.Last(piece)
 	}
-	x := exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
+	var unread func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
+	if cfg.Checks != nil && cfg.Checks.Fresh > 0 {
+		unread = func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) func() {
+			return kept.Patching.Unread(piece, data, changed, patch)
+		}
+	}
+	x := exchange.New(exchange.Config{Job: cfg.Job, Unread: unread, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
 		OpenBase: baseOpener(cfg.Base, cfg.Job, previous, drafter), Places: drafter.Places, Edited: drafter.Edited(), Folder: folder, Room: room})
 	kept.Patching.Encode = func(piece int, root dataset.Hash, data, last []byte) {
 		if !ownBase(piece) {

@@ -29,6 +29,14 @@ func (d *Disk) lastInPlace(piece int) []byte {
 	return nil
 }
 
+// lookAhead is depot.Patching.Ahead. While pieces turn out much as they were, it reads a piece's place before the vault
+// is asked. Bytes that have been paid for then wait for no read, and so need not be logged in case of a crash.
+func (d *Disk) lookAhead(piece int) {
+	if d.alike.Load() {
+		d.lastInPlace(piece)
+	}
+}
+
 // lookBeforeWrite returns what lies in a piece's place, if that has been read already or seems to have much of data.
 func (d *Disk) lookBeforeWrite(piece int, data []byte) *readback.Look {
 	look := d.checker.Look(piece, false)
@@ -47,10 +55,72 @@ func (d *Disk) patch(s step.Store, part digest.Part, look *readback.Look) error 
 	if err != nil {
 		return err
 	}
+	d.alike.Store(len(ranges) != 1 || ranges[0].To-ranges[0].From < len(s.Data))
 	offset, spans := d.job.Layout.Piece(s.Index).Offset, make([]disk.Span, len(ranges))
 	for n, r := range ranges {
 		spans[n] = disk.Span{From: offset + int64(r.From), To: offset + int64(r.To)}
 	}
 	d.checker.Patched(look, s.Data, part, spans)
 	return nil
+}
+
+// A blockPatch is a piece that has come as its changed blocks alone. The rest of its data is arbitrary.
+type blockPatch struct {
+	look    *readback.Look
+	changed []int64
+	part    digest.Part
+}
+
+// expectBlocks is depot.Patching.Unread.
+func (d *Disk) expectBlocks(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func()) {
+	root, ok := d.claim(piece)
+	if !ok {
+		return nil
+	}
+	look, old := d.checker.Remembered(piece, root)
+	if look == nil {
+		return nil
+	}
+	part, ok := patch(old)
+	if !ok {
+		return nil
+	}
+	d.blocks.Store(&data[0], blockPatch{look, changed, part})
+	return func() { d.blocks.Delete(&data[0]) }
+}
+
+func (d *Disk) hasBlocks(s step.Store) bool {
+	_, ok := d.blocks.Load(&s.Data[0])
+	return ok
+}
+
+// writeBlocks is writeUnread for a blockPatch.
+func (d *Disk) writeBlocks(s step.Store, roots []dataset.Hash) bool {
+	stored, _ := d.blocks.Load(&s.Data[0])
+	p, offset := stored.(blockPatch), d.job.Layout.Piece(s.Index).Offset
+	var spans []disk.Span
+	for _, at := range p.changed {
+		if n := len(spans) - 1; n >= 0 && spans[n].To == at {
+			spans[n].To += digest.BlockSize
+		} else {
+			spans = append(spans, disk.Span{From: at, To: at + digest.BlockSize})
+		}
+	}
+	first := d.checker.Writing(s.Index)
+	var err error
+	for n := 0; n < len(spans) && err == nil; n++ {
+		err = d.depot.WriteRemnant(s.Index, int(spans[n].From-offset), s.Data[spans[n].From-offset:spans[n].To-offset])
+	}
+	if err == nil {
+		err = d.depot.PutUnread(s, roots)
+	}
+	if err != nil {
+		d.host.Stop(err)
+	} else if first {
+		d.checker.PatchedUnread(p.look, s.Data, p.part, spans)
+	} else {
+		d.checker.Drop(s.Index) // another version has come meanwhile, so the last pass must read this one
+		d.checker.InPlace(s.Index)
+	}
+	return err == nil
 }

@@ -16,6 +16,7 @@ import (
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/digest"
+	"mete/internal/disk"
 	"mete/internal/merkle"
 	"mete/internal/tripwire"
 )
@@ -246,6 +247,55 @@ func (n *twoNights) importSecond() {
 		} else {
 			must(n.t, os.Link(n.first.Path(file), n.next.Path(file)))
 		}
+	}
+}
+
+func TestAPatchOfBlocksIsCheckedWithoutReadingItsPiece(t *testing.T) {
+	const offset = changedPiece * versionPiece
+	span := disk.Span{From: (offset + 5000) / disk.Block * disk.Block, To: (offset+5000)/disk.Block*disk.Block + disk.Block}
+	for name, c := range map[string]struct {
+		before, after func(*twoNights)
+		refused       bool
+	}{
+		"nothing happens":              {},
+		"the twin has been written to": {refused: true, before: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
+		"the check is too old":         {refused: true, before: func(n *twoNights) { n.now.Add(int64(fresh)) }},
+		"the write is lost":            {after: func(n *twoNights) { n.write(true, n.next.Path(0), 0, n.first.truth[0]...) }},
+		"another program writes later": {after: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := &twoNights{t: t, history: &History{Fresh: fresh}}
+			n.history.SetClock(func() time.Time { return time.Unix(1, n.now.Load()) })
+			n.publishFirst()
+			n.buildTwin(func(*twoNights) {})
+			if n.importSecond(); c.before != nil {
+				c.before(n)
+			}
+			n.next.Recall(t.Context(), bitset.New(len(n.next.roots)), Past{Checks: true})
+			look, _ := n.next.Remembered(changedPiece, n.first.roots[changedPiece])
+			if (look == nil) != c.refused {
+				t.Fatalf("an earlier check is remembered: %t", look != nil)
+			} else if c.refused {
+				return
+			}
+			data := n.next.layout.Gather(changedPiece, n.second)
+			n.next.Writing(changedPiece)
+			n.next.PatchedUnread(look, data, digest.PartOf(int64(len(n.second[0])), offset, data), []disk.Span{span})
+			for piece := range n.next.roots {
+				if piece != changedPiece {
+					n.next.InPlace(piece)
+				}
+			}
+			var want []int
+			if c.after != nil {
+				want = []int{changedPiece}
+				c.after(n)
+			}
+			if wrong := n.next.finish(); !slices.Equal(wrong, want) || want == nil && n.next.read[0].Load() != disk.Block {
+				t.Errorf("the pieces %v were found wrong, and %d bytes were read", wrong, n.next.read[0].Load())
+			}
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"mete/internal/dataset"
 	"mete/internal/digest"
 	"mete/internal/disk"
 )
@@ -89,19 +90,62 @@ func (c *Checker) look(index int, u *unit) *Look {
 	return l
 }
 
-// Writing comes before each write to a piece. Any look that was made of it is then out of date.
-func (c *Checker) Writing(index int) {
+// Remembered is Look for a caller who needs no bytes. It reads nothing, but takes over an earlier job's check that has found
+// this root in the piece's place, and returns that with the part of the digest. Both are nil if there is no such check.
+func (c *Checker) Remembered(index int, root dataset.Hash) (*Look, digest.Part) {
+	c.mu.Lock()
+	from, p := c.earlier, c.pieces[index]
+	c.mu.Unlock()
+	u := &c.units[p.unit]
+	if from.published == nil || p.begun || p.present || p.tried || c.hashedBySpan(index) || !c.readableEarly(u) || c.lay(u, false) != nil {
+		return nil, nil
+	}
+	c.mu.Lock()
+	l := &Look{index: index, unguarding: u.unguardings, counts: u.guard == watched}
+	c.mu.Unlock()
+	v, ok := c.vouch(from, c.Layout.Extent(c.Layout.Piece(index).File, index), true)
+	if l.as = (piece{at: v.at, head: v.head, tail: v.tail}); !ok || !l.counts || v.root != root || v.part == nil {
+		return nil, nil
+	}
+	return l, v.part
+}
+
+// Writing comes before each write to a piece, and reports whether that is the first. Any look that was made of it is then out of date.
+func (c *Checker) Writing(index int) (first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if index < len(c.pieces) {
-		c.pieces[index].begun = true
+		first, c.pieces[index].begun = !c.pieces[index].begun, true
 		c.looks = slices.DeleteFunc(c.looks, func(l *Look) bool { return l.index == index })
 		delete(c.patches, index)
 	}
+	return first
 }
 
 // Patched is Stored for the first write to a piece, if that has written only some ranges of the file, and data has the look's bytes everywhere else.
 func (c *Checker) Patched(l *Look, data []byte, part digest.Part, ranges []disk.Span) {
+	c.notePatch(l, data, ranges)
+	c.Stored(l.index, data, part)
+}
+
+// PatchedUnread is Patched for data that has the piece's bytes only in those ranges. The piece is then held unread, as after InPlace.
+func (c *Checker) PatchedUnread(l *Look, data []byte, part digest.Part, ranges []disk.Span) {
+	c.notePatch(l, data, ranges)
+	at := c.parts.put(part)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := &c.pieces[l.index]
+	if u := &c.units[p.unit]; p.present {
+		c.drop(l.index)
+	} else if p.part = at; u.guard != watched {
+		c.unguard(u)
+	}
+	p.tried, p.unseen, c.anyUnseen = true, true, true
+	c.set(l.index, unchecked)
+	c.setPresent(l.index, true)
+}
+
+func (c *Checker) notePatch(l *Look, data []byte, ranges []disk.Span) {
 	at, block := c.Layout.Piece(l.index), int64(disk.DirectBlock)
 	p, worth := patch{Look: *l}, l.counts && !c.hashedBySpan(l.index)
 	p.Bytes = nil
@@ -119,7 +163,6 @@ func (c *Checker) Patched(l *Look, data []byte, part digest.Part, ranges []disk.
 		c.patches[l.index] = p
 		c.mu.Unlock()
 	}
-	c.Stored(l.index, data, part)
 }
 
 // checkPatch tries to pass a claimed piece on its look, by reading only what has been written since, into buf.
@@ -144,5 +187,5 @@ func (c *Checker) checkPatch(index int, was piece, buf []byte, bytes *int64) boo
 		}
 	}
 	was.at, was.pass, was.head, was.tail = p.as.at, p.as.pass, p.as.head, p.as.tail
-	return c.acceptUnread(index, was, false)
+	return c.acceptUnread(index, was, p.as.pass == 0)
 }

@@ -11,6 +11,8 @@
 // steps, and the literals. A step takes some literals, and then some bytes from the windows,
 // laid end to end. The literals that are left over come last. All numbers are varints.
 //
+// A Blocks is another form of recipe.
+//
 // Nothing here says that the result is right: the recipe may be a liar's, and the base
 // rotten or another version. The caller checks it against the piece's root. What this package
 // promises is that any input costs a few reads, and time and memory in step with the piece.

@@ -11,6 +11,7 @@
 //	send.go      choosing a form for each link, and encoding
 //	link.go      what is remembered of a neighbour
 //	bases.go     the previous version's files
+//	blocks.go    the delta that spares its receiver a read
 //	pack.go      the delta of a pack
 //	cache.go     the recipes that are kept
 package exchange
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe"
@@ -40,6 +42,8 @@ type Config struct {
 	InPlace func(piece int) []dataset.Hash
 	// Last, if not nil, returns what the previous version has in a piece's own place, or nil. The job must read that anyway.
 	Last func(piece int) []byte
+	// Unread is nil unless the agent remembers its checks, and is then depot.Patching.Unread. Small changes are then sent as recipe.Blocks.
+	Unread func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func())
 	// OpenBase opens the previous version of a file, for reading.
 	OpenBase func(file int) (f File, size int64, err error)
 	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
@@ -72,6 +76,7 @@ type Exchange struct {
 	readPiece func(int, int, []byte) error
 	last      func(int) []byte
 	inPlace   func(int) []dataset.Hash
+	unread    func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
 	bases     *bases
 	cache     *cache
 	stop      context.CancelFunc
@@ -104,7 +109,7 @@ func New(cfg Config) *Exchange {
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
-	if x.inPlace, x.last = cfg.InPlace, cfg.Last; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
+	if x.inPlace, x.last, x.unread = cfg.InPlace, cfg.Last, cfg.Unread; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
 		x.inPlace = func(int) []dataset.Hash { return nil }
 	}
 	for range cap(x.encoders) {
@@ -266,12 +271,18 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 	var b *base
 	var unread []dataset.Hash
 	copied, err := at.Size, error(nil)
+	blocks, isBlocks := recipe.ParseBlocks(m.Data, at.Offset, at.Size)
 	if form == compressed {
 		copied, err = d.Decode(d.piece, m.Data, nil)
 	} else if at.Pack {
 		unread, copied, err = x.decodePack(d, m.Index, m.Data)
 	} else if b = x.bases.acquire(m.Index); b == nil {
 		return false
+	} else if isBlocks {
+		var done func()
+		unread, done, err = x.decodeBlocks(l, b, m.Index, d.piece, blocks)
+		copied -= len(blocks.Changed) * digest.BlockSize
+		defer done()
 	} else if unread = x.unmoved(m.Index, m.Check); unread == nil || !d.IsUnmoved(m.Data, at.Offset, at.Size) { // the sender has compared the bytes
 		unread = nil
 		copied, err = d.Decode(d.piece, m.Data, baseOf{x, b, m.Index})
@@ -296,7 +307,7 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 			b.stay(at)
 		}
 	}
-	if !l.distrusted.Load() && (at.Pack || unread == nil) { // or else it has not been tried
+	if !l.distrusted.Load() && (at.Pack || isBlocks || unread == nil) { // or else it has not been tried
 		x.cache.keep(key{m.Index, form}, m.Check, m.Data)
 	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))

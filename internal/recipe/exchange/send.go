@@ -142,7 +142,14 @@ func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
 	defer func() { x.encoders <- e }()
 	at, k, check := x.job.Layout.Piece(piece), key{piece, delta}, wire.CheckOf(root)
 	if last != nil {
-		if made := e.Patch(data, at.Offset, last); made != nil {
+		var made []byte
+		if x.unread != nil && provesBlocks(x.job, piece) {
+			made = recipe.EncodeBlocks(data, at.Offset, last, root)
+		}
+		if made == nil {
+			made = e.Patch(data, at.Offset, last)
+		}
+		if made != nil {
 			b.stay(at)
 			x.cache.keep(k, check, made)
 			return
