@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"text/tabwriter"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 	"mete/internal/repo"
 	"mete/internal/source"
 )
+
+// numberRange matches brackets with a number of several digits, which a glob would take digit by digit.
+var numberRange = regexp.MustCompile(`\[[0-9,-]*([0-9]{2}[-,]|[-,][0-9]{2})[0-9,-]*\]`)
 
 func init() { commands = append(commands, releaseCommand) }
 
@@ -57,6 +61,8 @@ interrupted, the same command deletes the rest.`,
 				return usageError{err}
 			} else if err := repo.CheckGlob(cmp.Or(r.to, "*")); err != nil {
 				return usagef("--to: %w", err)
+			} else if hosts := numberRange.FindString(r.to); hosts != "" {
+				return usagef("--to: in a glob, %s matches one character, and is not a range of hosts as in --hosts; list the numbers instead, as in 'n{9,10,11}'", hosts)
 			}
 			return r.change(cmd, rawURL, func(ctx context.Context, repository *publish.Repository) (report, error) {
 				if r.forget != "" {

@@ -147,7 +147,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		return fmt.Errorf("%w: after --wait %v, %s", errTimeout, s.wait, rest)
 	}
 	if err == nil && !view.Answered() {
-		err = errors.New("no peer answered; the fleet has not started, has finished and left, is behind a firewall, or needs another --dataset")
+		err = errors.New("no peer answered; the fleet has not started, has finished and left, is behind a firewall, has another secret or roster, or needs another --dataset")
 	}
 	return err
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -107,5 +110,79 @@ func TestOneStaleMemberFailsNoOtherUnderTheCrashRule(t *testing.T) {
 			broken = errors.New("a sound member blames the checksum")
 		}
 		knownbug.Expect(f.T, "stale-peer-fails-crash-fleet", broken)
+	})
+}
+
+// serveStale gives some readers a cache that has old bytes under the current ETag, but only for the plain URL.
+// It returns the queries that have passed the cache.
+func serveStale(f *Fleet, readers Peers) *sync.Map {
+	var cache Flipper
+	queries := new(sync.Map)
+	cache.Set(func(_ string, from, _ int) (int, bool) { return from, true })
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if r.URL.RawQuery != "" && r.Header.Get("Range") != "" {
+			queries.Store(r.URL.RawQuery, true)
+		} else if reader, _, _ := r.BasicAuth(); r.URL.Path == "/"+DataName && slices.Contains(readers.Names(), reader) {
+			cache.Serve(w, r, vault)
+			return
+		}
+		vault.ServeHTTP(w, r)
+	})
+	return queries
+}
+
+func TestAContradictedReadIsRepeatedPastTheCache(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stale  int
+		sealed bool
+	}{"one member": {1, false}, "every member": {4, false}, "one member with a head start, under a seal": {1, true}, "every member under a seal": {4, true}} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				data := Chunks(100, "a")
+				f.Vault.Put("", data)
+				flags := []string{"--beta=0.34", hashFlag(data)}
+				if c.sealed {
+					flags[1] = "--seal=" + filepath.Join(f.Dir, "ref.seal")
+					f.Mete("seal", f.Peers[0].URL(), "--peers=4", "--out", filepath.Join(f.Dir, "ref.seal")).AwaitExit(0)
+				}
+				queries := serveStale(f, f.Peers[:c.stale])
+				if f.Peers[:1].Get(flags...); c.sealed {
+					f.Peers[0].Await(`"event":"(waiting|failed)"`)
+					time.Sleep(2 * time.Minute)
+				}
+				f.Peers[1:].Get(flags...)
+				f.Peers.AwaitDone()
+				f.Peers.AwaitExit(0)
+				count := 0
+				for range queries.Range {
+					count++
+				}
+				if count != 1 {
+					f.Errorf("the cache met %d new URLs, and may fetch the whole file for each", count)
+				}
+			})
+		})
+	}
+}
+
+func TestAServerThatRefusesQueriesStillGivesASecondRead(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		var fault Flipper
+		data := Chunks(60, "a")
+		fault.Once(DataName, ChunkSize, len(data))
+		f.Vault.Put("", data)
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if r.URL.RawQuery != "" {
+				http.Error(w, "bad signature", http.StatusForbidden)
+			} else {
+				fault.Serve(w, r, vault)
+			}
+		})
+		f.Peers.Get(hashFlag(data))
+		f.Peers.AwaitDone()
+		if readers, _, _ := fault.Tally(); len(readers) != 1 {
+			f.Errorf("%d reads were damaged", len(readers))
+		}
 	})
 }

@@ -100,6 +100,7 @@ func (n *Node) start(effect step.Effect) {
 	case step.CancelChunk:
 		n.reads.CancelChunk(e.Chunk)
 	case step.Forget:
+		n.doubt.Raise()
 		n.depot.Forget(e.From, e.To)
 	case step.Retract:
 		n.depot.Retract(e)

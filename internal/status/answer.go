@@ -121,7 +121,11 @@ func (v *View) headline() (label, text string) {
 		text += ", " + fmt.Sprintf(verb, age(v.Age))
 	}
 	if r := v.Release; r.To != "" {
-		text += fmt.Sprintf("; only %s switch to it, and the others stay on %s", r.To, cmp.Or(r.Current, "no release"))
+		switched := 0
+		for _, p := range v.Peers {
+			switched += int(oneIf(p.Release == r.Name))
+		}
+		text += fmt.Sprintf("; only %s switch to it (%d so far), and the others stay on %s", r.To, switched, cmp.Or(r.Current, "no release"))
 	}
 	return label, text
 }

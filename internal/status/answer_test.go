@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"mete/internal/fleet"
 )
 
 // releasedNight has every member done with a release, under one move of the pointer, and the first has checked the vault.
@@ -35,6 +37,31 @@ func TestTheTextLeadsWithTheAnswer(t *testing.T) {
 		if !strings.Contains(lines[n], want) {
 			t.Errorf("line %d lacks %q:\n%s", n+1, want, &text)
 		}
+	}
+}
+
+func TestARollOutThatMatchesNoNodeSaysSo(t *testing.T) {
+	n, view := releasedNight(3)
+	for _, r := range n.reports {
+		r.Release.To, r.Release.Current, r.Shown.Release = "canary*", "sunday", "sunday"
+	}
+	for _, want := range []string{"(0 so far)", "(1 so far)"} {
+		if _, text := view().headline(); !strings.Contains(text, want) {
+			t.Errorf("%q lacks %q", text, want)
+		}
+		n.reports[0].Shown.Release = "monday"
+	}
+}
+
+func TestNodesThatNeededNoSlotAreNotCalledFollowers(t *testing.T) {
+	n, _ := releasedNight(4)
+	var records []peerRecord
+	for i, r := range n.reports {
+		r.Seats, r.Follower = 3, true
+		records = append(records, peerRecord{name: fmt.Sprint("n", i), address: fmt.Sprint("n:", i), report: r, older: r})
+	}
+	if v := newView(&fleet.Roster{}, records); v.Followers != 1 {
+		t.Errorf("%d of four nodes follow a fleet of three members", v.Followers)
 	}
 }
 

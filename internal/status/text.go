@@ -95,7 +95,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if v.Reused > 0 {
 		fmt.Fprintf(out, "Reused\t%s by the median peer, which took %s from others\n", humanize.Bytes(uint64(v.Reused)), humanize.Bytes(uint64(v.Moved)))
 	}
-	fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
+	if v.Reads.Most > 0 || v.Reads.Credit > 0 {
+		fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
+	}
 	if v.Followers > 0 {
 		v.writeFollowers(out)
 	}

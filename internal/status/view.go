@@ -311,7 +311,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State, p.Note = Astray, "it has the same bytes as most, but has found other folders, links or permissions in the vault"
 	case !fits:
 		p.State = Astray
-		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s)",
+		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s); its log says how it disagrees",
 			r.Job.ID, cmp.Or(r.DataVersion, unknown), cmp.Or(r.Dataset, unknown), r.Job.Rule, r.Job.Bytes, r.Job.Roster)
 	case r.Done:
 		p.State = Done
@@ -417,6 +417,9 @@ func (v *View) sumUp(records []peerRecord) {
 			reused, moved = append(reused, records[i].report.Reused), append(moved, records[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
 		}
+	}
+	if v.seats > 0 { // a node that needs no data takes no member slot, as after a rollback
+		v.Followers = min(v.Followers, max(v.Size-v.seats, 0))
 	}
 	v.Nodes.Down += v.unmet()
 	v.Regions, v.Zones = regions.sorted(), zones.sorted()

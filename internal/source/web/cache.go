@@ -33,13 +33,15 @@ type cacheState struct {
 	bypassNext sync.Map        // the files whose next read is to bypass caches, as the last that would have was throttled
 }
 
-func withFresh(u *url.URL) *url.URL {
-	fresh := *u
-	if fresh.RawQuery != "" {
-		fresh.RawQuery += "&"
+func withFresh(u *url.URL) *url.URL { return withParameter(u, rest.CacheBuster+rand.Text()) }
+
+func withParameter(u *url.URL, parameter string) *url.URL {
+	with := *u
+	if with.RawQuery != "" {
+		with.RawQuery += "&"
 	}
-	fresh.RawQuery += rest.CacheBuster + rand.Text()
-	return &fresh
+	with.RawQuery += parameter
+	return &with
 }
 
 // keepFresh puts the parameter back, if a redirect has dropped it.
