@@ -44,7 +44,7 @@ parser.add_argument("--bytes", type=int, default=3 * 10**9)
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--rate", default="2000", help="the vault's throttle, in chunks a second for each reader")
 parser.add_argument("--limit", type=int, default=300, help="seconds after which await gives up")
-parser.add_argument("--flags", default="", help="further flags for the program")
+parser.add_argument("--flags", default="", help="further flags for the program, or with prepare for mete publish")
 args = parser.parse_intermixed_args()
 mete, old, torrent = [args.kit / "mete-lab"], [args.kit / "old"], [sys.executable, args.kit / "torrent.py"]
 
@@ -130,7 +130,7 @@ def prepare():
 
     for number, tree in enumerate(trees):
         began = time.time()
-        run(*mete, "publish", tree, f"{served}/mete/", "--as", f"r{number}", "--peers", peers, "--no-switch")
+        run(*mete, "publish", tree, f"{served}/mete/", "--as", f"r{number}", "--peers", peers, "--no-switch", *args.flags.split())
         note("vault.jsonl", published=number, took=time.time() - began, bytes=args.bytes)
     workers = [threading.Thread(target=publish_for_rivals, args=[number]) for number in range(RELEASES)]
     for worker in workers:
@@ -243,7 +243,7 @@ def await_release(program, number):
 
 
 def drop_caches():
-    for path in args.work.rglob("*"):
+    for path in (f"{folder}/{name}" for folder, _, names in os.walk(args.work) for name in names):
         try:
             file = os.open(path, os.O_RDONLY | os.O_NOFOLLOW)
         except OSError:  # it is a link, or the program has just removed it
@@ -277,7 +277,7 @@ def clear():
 def pack(file):
     if (args.work / "meter").exists():
         note_bill()
-    subprocess.run(["tar", "-C", args.logs, "-cJf", file, "."])
+    subprocess.run(["tar", "--warning=no-file-changed", "-C", args.logs, "-cJf", file, "."])
 
 
 for folder in filter(None, (args.work, args.logs)):

@@ -76,7 +76,8 @@ The machines were busy, and hardly waited. They were busy with more than the flo
 
 - **A first night reads the disk 1.35 to 1.8 times.** Pieces of 240 kB are too small for direct I/O, and mete evicts all but 256 MiB from the page cache. So most pieces that a node serves
   are read from its disk, in about 35,000 reads of 70 kB. mete takes 26 core-seconds, where a fleet of twelve with pieces of 960 kB took 15.
-- **Slow disks take 1.7 floors, since the read-back starts late.** It begins after 50 s, slows the writes by a third, and runs alone for the last 25 s.
+- **Slow disks take 1.7 floors, since the read-back starts late.** It begins after 20 s, and shares the disk with serving. It slows the writes by a third, and runs alone for the last 18 s.
+- **The read-back slows the exchange.** Once it fills a fast node's disk, that node receives 45 MB/s in place of 68.
 - **A full uplink slows the download.** For their first 50 s the thin nodes send at their cap and receive at 50 to 85% of it. Afterwards they receive at 100%.
 - **A changed night spends 7 to 34 s before its job starts,** reading and hashing the changed file. With a twin it reads 2.0 copies in all, which is slower than with none.
 - **The fast nodes then wait for the slow disks.** Those start their jobs after 34 s, and only then read their shares from the vault. A fast node that could be done after 28 s waits until 34 or 47 s.
@@ -84,3 +85,24 @@ The machines were busy, and hardly waited. They were busy with more than the flo
 **Why the last were last.** By the clock they are the thin links on a first night and the slow disks on the others, which are slower machines. In floors, the worst three of the first night are fast nodes
 whose hosts withheld their processors: they computed for 53 to 74% of the night. On changed nights the worst are all the fast nodes together, waiting for others.
 The faults cost the healthy nodes next to nothing, and the region that was cut off finished with the rest, since it already held nearly every piece between its members.
+
+## The second question
+
+What do larger pieces, a read-back that yields to serving, and an earlier read-back each gain on capped disks and links? Is it really the full uplink that slows a download?
+One machine has too few cores for a fleet at these rates, so 48 machines of the same classes play first nights of 2 GB.
+
+mete is 42916461 with pieces of 480 kB, and each row ran once. All 192 copies were exact. The figures are median floors, and a change of 0.1 is within the noise, since noticing alone took 0.7 to 2.8 s.
+
+| | Fast | Slower | Slow disk | All |
+|---|--:|--:|--:|--:|
+| Nothing else changed | 1.63 | 1.54 | 1.70 | 1.62 |
+| The read-back makes one read at a time while serving is slow | 1.64 | 1.51 | 1.77 | 1.63 |
+| That, and its first try comes after 1/32 of the data, and not 1/3 | 1.48 | 1.40 | 1.50 | 1.48 |
+| One read at a time, and `--upload-limit` at 85% of each link | 1.70 | 1.48 | 1.68 | 1.65 |
+
+- **Larger pieces cut mete's processor time by a quarter,** from 8.8 to 6.3 core-seconds for each GB, and its reads from 16,000 to 4,900 for each GB. These are other machines, so we also ran seven peers on one.
+  There pieces of 240, 480 and 960 kB cost 4.2 to 4.4, 2.9 to 3.2 and 2.6 core-seconds for each GB. Direct I/O for pieces of 240 kB gave only 3.9. So a seal of over a GB may now have pieces of up to 512 KiB in any fleet.
+  With direct I/O the read-back no longer slows the download much, and yielding to serving gains nothing. We dropped it.
+- **The guess about the full uplink was wrong.** With room left on their uplinks, the slower nodes still received 44 of their 56 MB/s. They are short of supply, since faster neighbours are served first and nearly all uplinks are full.
+- **The read-back starts too late on every disk.** It tries a thirty-second of the copy to learn the disk's speed. A throttled disk that has been idle lets a burst through, so the try overstates the speed two to four times.
+  Fast nodes began 2 to 3 s before their downloads ended, and needed 9 s.

@@ -183,7 +183,7 @@ func TestPieceChunks(t *testing.T) {
 		peers, chunk, want int
 	}{
 		{40e6, 500, 500, 4}, {1000, 1000, 500, 4}, {1000, 1000, 10000, 1},
-		{2e9, 10, 10000, 96}, {40e9, 800, 10000, 64}, {1e15, 1, 1 << 20, 64},
+		{2e9, 10, 10000, 96}, {3e9, 192, 10000, 48}, {40e9, 800, 10000, 64}, {1e15, 1, 1 << 20, 64},
 	} {
 		if got := PieceChunks(c.size, c.peers, c.chunk); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
