@@ -17,6 +17,8 @@ const (
 	renewedParts = 256
 	// mostRenewals is how many copies' worth a pass reads again, while the download still gains, before it gives up.
 	mostRenewals = 3
+	// A throttled disk that has been idle is much faster for about so long.
+	longestBurst = 200 * time.Millisecond
 	// shortPause is the rest of a checker that may soon have to read, and longPause that of any other.
 	shortPause, longPause = 20 * time.Millisecond, 250 * time.Millisecond
 	// longStall is how long a download may stand still before the pieces that are held unread are checked, so that they can be called saved.
@@ -40,6 +42,7 @@ type follower struct {
 	*pass
 	download Download
 	patience int64   // the waste that a pass may expect and still go on. It grows, since each false start is waste too
+	pace     speed   // of the last pass, once its burst was over
 	oldest   []int32 // the next pieces to renew
 	startAt  int64   // the most that may remain when a pass begins
 
@@ -62,10 +65,10 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 	}()
 	pause := longPause
 	if overlap { // The first guess is that the disk reads a little faster than the data comes.
-		f.startAt, pause = c.total/8*7, shortPause
+		f.startAt, pause = c.total/16*15, shortPause
 	}
 	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
-		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && !f.overlap() {
+		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= float64(f.total) && !f.overlap() {
 			return
 		} else if f.stalled() {
 			f.readUnseen()
@@ -105,18 +108,19 @@ func (f *follower) readUnseen() {
 	}
 }
 
-// An attempt is one pass that overlaps the download. Its fields count bytes.
+// An attempt is one pass that overlaps the download. Its numbers count bytes.
 type attempt struct {
+	start, burst       speed // the checker's at its start, and when its burst ended
 	begun              int64 // that remained at its start
-	readBefore         int64 // by the checker, at its start
 	renewed            int64
 	least, renewedThen int64 // the least that has remained, and renewed when that was first so
 }
 
 // overlap makes a pass. It reports true if that has ended, and false if the download has ended first, in which case Finish goes on with it.
 func (f *follower) overlap() (ended bool) {
-	read, _ := f.counts()
-	a := attempt{begun: f.latest.remaining, least: f.latest.remaining, readBefore: read}
+	a := attempt{begun: f.latest.remaining, least: f.latest.remaining}
+	a.start, _ = f.counts()
+	a.burst = a.start
 	f.resume()
 	for f.lapse(); ; {
 		spans := 0
@@ -196,40 +200,45 @@ func (f *follower) renewOldest() (bytes int64) {
 	return bytes
 }
 
-// counts returns the bytes that the checker has read, and those that have no check.
-func (c *Checker) counts() (read, unchecked int64) {
+// counts returns what the checker has read, and the bytes that have no check.
+func (c *Checker) counts() (read speed, unchecked int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.speed.bytes, c.unchecked
+	return c.speed, c.unchecked
 }
 
 // pays reports whether going on is likely to cost fewer reads than starting again later. If not, it notes when to do that.
 func (f *follower) pays(a *attempt) bool {
-	read, unchecked := f.counts()
-	read, checked, remaining := read-a.readBefore, f.total-unchecked, f.ask()
+	now, unchecked := f.counts()
+	read, busy, checked, remaining := now.bytes-a.start.bytes, now.busy-a.start.busy, f.total-unchecked, f.ask()
+	if f.pace = (speed{busy: busy, bytes: read}); busy < longestBurst {
+		a.burst = now
+	} else if busy >= 2*longestBurst {
+		f.pace = speed{busy: now.busy - a.burst.busy, bytes: now.bytes - a.burst.bytes}
+	}
 	if remaining < a.least {
 		a.least, a.renewedThen = remaining, a.renewed
 	}
 	if a.renewed-a.renewedThen > f.total || a.renewed > mostRenewals*f.total { // the download stalls or trickles near its end, and may again
 		f.startAt = 0
 		return false
-	} else if f.History.Fresh > 0 || read < max(f.total/32, checked/4) { // nothing is wasted, or too little is known beside what would be lost
+	} else if f.History.Fresh > 0 || read < max(f.total/32, checked/4) || busy < 3*longestBurst && read < f.total/8 { // nothing is wasted, or too little is known beside what would be lost
 		return true
 	}
-	ratio := f.ratio()
-	if waste := float64(remaining)*ratio - float64(unchecked); waste <= float64(checked+f.patience) {
+	if waste := float64(remaining)*f.ratio() - float64(unchecked); waste <= float64(checked+f.patience) {
 		return true
 	}
-	f.startAt, f.patience = min(int64(float64(f.total)/ratio), a.begun*7/8), min(4*f.patience, f.total)
+	f.startAt, f.patience = a.begun*7/8, min(4*f.patience, f.total)
 	return false
 }
 
-// ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download.
+// ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download. It is zero before the first pass.
 func (f *follower) ratio() float64 {
+	if f.pace.bytes == 0 {
+		return 0
+	}
 	arrived := max(f.older.remaining-f.latest.remaining, 0) + int64(f.Layout.PieceSize()) // the next piece may be about to come
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return float64(f.History.clock.now()-f.older.at+1) / float64(f.speed.timeFor(arrived)+1)
+	return float64(f.History.clock.now()-f.older.at+1) / float64(f.pace.timeFor(arrived)+1)
 }
 
 // unseen returns the synced pieces that are held unread, or nil. It first tells the download of those that have passed since.
