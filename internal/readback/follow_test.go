@@ -2,6 +2,7 @@ package readback
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ func newDownload(t *testing.T) *download {
 		t.Skip("the kernel cannot watch this disk, or has no watch to spare")
 	}
 	d.Forget()
+	d.rest()
+	d.finishing = sync.Once{}
 	d.left, d.speed, d.cost = d.left[1:], speed{}, time.Microsecond
 	d.read.Store(0)
 	return d

@@ -119,8 +119,9 @@ func (c *copying) finish(published bool) []int {
 	return append(wrong, unread...)
 }
 
-// checkEarly reads what an overlapping pass would now.
+// checkEarly reads what an overlapping pass would now. That pass then goes on, so its checks do not lapse.
 func (c *copying) checkEarly() {
+	c.finishing.Do(c.resume)
 	p := c.newPass(c.t.Context())
 	for s := range p.claimUnchecked(c.Synced(), false) {
 		p.send(s)
