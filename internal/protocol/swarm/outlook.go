@@ -26,10 +26,13 @@ func (s *Swarm) measureHunger(elapsed time.Duration) {
 	s.dryness += (float64(dry)/float64(max(near, 1)) - s.dryness) * min(elapsed.Seconds()/2, 1)
 }
 
-// underfed reports whether this node is a follower whose zone gains pieces more slowly than it could spread them.
-// In a small zone, neighbours that run dry show that. In a large one they may only be waiting for a piece to spread, so its rate must have fallen too.
-func (s *Swarm) underfed() bool {
-	return s.view.Follows() && !s.job.Seats && s.dryness > 0.25 && (s.seeker.known() <= roomyLinks || s.pulls.fed < 0.85*s.pulls.bestFed)
+// runsDry reports whether this node is a follower whose zone gains pieces more slowly than it could spread them.
+func (s *Swarm) runsDry() bool { return s.view.Follows() && !s.job.Seats && s.dryness > 0.2 }
+
+// leadsAbroad reports whether this follower runs dry, and a link goes to a follower in another zone that is ahead. The two
+// zones are then supplied unevenly, so the link is asked for whatever is not to be had nearby. If the vault sets the pace, no zone leads.
+func (s *Swarm) leadsAbroad(l *link) bool {
+	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.lead > s.view.Pieces()/64+1
 }
 
 // Drained reports whether, where peers may lie, pieces come at half the pace for want of supply: most of the

@@ -51,6 +51,10 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 	if abreast {
 		start = 0
 	}
+	var spare uint64 // all ones, if the link may be asked for any piece
+	if s.leadsAbroad(l) {
+		spare = ^spare
+	}
 	compared := 0 // words that had something to pick
 	for n := range to - from {
 		if len(s.pulls.classes[0]) >= count {
@@ -68,7 +72,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 			offered &= s.open.claimed[w]
 		}
 		if l.remote() {
-			offered &= l.fresh[w] | urgent[w] | s.pulls.overdue[w] | s.pulls.broken[w]
+			offered &= l.fresh[w] | urgent[w] | spare | s.pulls.overdue[w] | s.pulls.broken[w]
 		} else if compared >= max(raritySample, count) {
 			offered &= l.fresh[w] | urgent[w]
 		}
@@ -84,7 +88,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		case place.SameZone, place.SameSite:
 			offered &^= once
 		case place.OtherSite, place.OtherRegion:
-			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
+			offered &= (l.fresh[w] | spare | s.pulls.overdue[w] | urgent[w]) &^ once
 		}
 		if l.finished {
 			offered |= broken

@@ -272,7 +272,7 @@ func (s *Swarm) widen(l *link) {
 func (s *Swarm) ageFarOffers() {
 	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return !l.remote() })
 	hungry := s.starved >= s.Wary(time.Second) || s.dripFed()
-	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || s.underfed() || s.runningOut() || alone && s.now > settleIn) {
+	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || slices.ContainsFunc(s.links, s.leadsAbroad) || s.runningOut() || alone && s.now > settleIn) {
 		s.doubtOffers(nil, false)
 		return
 	}
@@ -293,9 +293,7 @@ func (s *Swarm) ageFarOffers() {
 	s.doubtOffers(nearby, hungry)
 	for w := range abroad {
 		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
-			if s.pulls.missed[i]++; s.underfed() && s.pulls.missed[i] < farPatience {
-				s.pulls.missed[i]++
-			}
+			s.pulls.missed[i]++
 			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(s.siteSize())
 			if s.pulls.missed[i] >= farPatience && draw < 1<<(s.pulls.missed[i]-farPatience) {
 				s.pulls.overdue.Add(i)
