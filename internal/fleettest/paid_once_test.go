@@ -354,9 +354,10 @@ func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 // Each of these once failed. In 1231 a file changes after an unfinished sealed job, whose bytes a later job tried beside its own reads.
 // In 10660 a peer reads under a seal that was made without the vault, finishes twice with no seal, and then moves to the direct rule.
 // In 40002 a sealed copy is damaged, and a job with no liars then brings a hash.
+// In 7100016 a changed file is partly saved under a seal that was made without the vault, and the next such seal has another piece size.
 func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002} {
+	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})

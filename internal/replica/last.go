@@ -51,12 +51,13 @@ func (h *importer) listLast(file int, was dataset.File) {
 //
 // A seal will say which pieces have stayed, and the job then finds those by their roots, so it reads no guess for them. Elsewhere
 // a new checksum may be all that shows the change. A part of a read is never Final, and must not pass for one of the new version.
+// A guess does not show that its version was finished, since it may be an older read that was restated.
 func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool {
 	is, judge := &h.job.Files[file], h.known.judge
 	var sealedOver, finished []*dataset.File
 	for _, f := range all {
 		was := f.File
-		if !f.Why.Final || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
+		if !f.Why.Final || f.Why.Guessed || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
 			continue
 		} else if finished = append(finished, was); h.job.Rule == job.Seal && was.Version != is.Version && (was.Object == is.Object || seal.NamedVersion(*is)) &&
 			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !facts.Relabelled(*was, *is) {
