@@ -14,6 +14,7 @@ A [second attempt](proven-convicts.md) counted convicts by their places in the o
 
 A convict is **struck** once it has signed two roots for one piece, or once the piece that it lied about has a quorum against its word.
 With s struck peers, where s ≤ ℓ, a root has a quorum if at least two of its voters are not struck, and those voters and the struck together number more than ℓ.
+As a second line of defence, the voters must also have a **half quorum**: for some c, they are most of the first c readers that are not struck, and at least half of m(2c). Among 800 that takes 13 voters.
 The two older kinds of quorum remain. The gate, the credit and the ceiling do not change, and nor does the number of done messages that endorse a list.
 
 ## Why it adds no risk
@@ -29,18 +30,53 @@ Suppose that some peer that runs this program gets a quorum for a false root, an
 4. Each voter for the false root is faulty, by step 1.
 5. The voters that are counted are not struck, so the two sets are disjoint. They have more than ℓ members together, all faulty. That contradicts the assumption.
 
-Nothing here uses the orders, so it does not matter that the vault can pick its victims after the draw. A peer that began under an old seed strikes only by quorums that it may take itself, which are then all counts.
+The half quorum only makes the rule stricter, so the argument does not use it. Nor does anything else here use the orders, so it does not matter that the vault can pick its victims after the draw. A peer that began under an old seed strikes only by quorums that it may take itself, which are then all counts.
 A pardon clears all strikes. A restart works them out again from the recorded claims and evidence, and trusts no record of a strike. A peer that has struck more than ℓ knows that the assumption is false; its strikes then lower nothing, and the job fails.
 
 ## Why it is off by default
 
 Past that assumption the rule fails worse than the default does. By default, members with bad reads add up only if they vote for one root. Here they add up across the job.
 If more than ℓ members read through one stale cache, those that are struck lower the quorum for the rest, and a night that would have failed loudly can end with wrong copies. Nobody need lie for that.
-If some members do lie, they can then settle bytes of their own choice. `verify/victims_test.go` and `sim/stale_region_test.go` hold six such cases, which guard the default; several of them succeed under the switch.
+If some members do lie, they can then settle bytes of their own choice. `verify/victims_test.go` and `sim/stale_region_test.go` hold six such cases, which guard the default.
+The half quorum stops the first five under the switch too, and makes the stale cache rarer.
 No rule can tell these nights from the one that the switch makes cheap, since a stale cache and a band of forgers sign the same things. Only the operator can say that there is no such cache.
 
 So that word goes wherever the trust does. It is part of the job's ID, so a member without the switch takes no vote from one with it. It is part of the evidence of each fact that a quorum settles, whether or not
 this peer struck anybody, because its voters may have. A later job without the switch keeps the member's own reads, and votes on everything again.
+
+## The review's mends, one by one
+
+A model reviewer broke an earlier patch in six ways, all past the assumption, and proposed mends. Each is measured here alone, on top of the bare count.
+The figures are the worst honest member's shares in one simulated night, with three in eight lying. The first column has 200 members and two seeds, and the next three have 120.
+[`exact-reads-mends.patch`](exact-reads-mends.patch) has the variants, for the rule before it gained the half quorum.
+
+| Rule | Forgers of 10 chunks | `forge-all` | `flip-bit` | `equivocate` | Of five attacks, succeed | Of 12 stale nights, take wrong bytes |
+|---|--:|--:|--:|--:|--:|--:|
+| Default | 60.4 | 50.3 | 40.3 | 39.2 | 0 | 0 of 8 |
+| The bare count | 8.3, 9.0 | 14.1 | 27.4 | 33.5 | 5 | 12 |
+| Less one for each falsehood, by its leaf (the earlier patch) | 10.2, 11.9 | 25.8 | 38.6 | 35.2 | 5 | 12 |
+| Less one for each falsehood, by its root, and for each equivocation | 13.4, 13.8 | 25.8 | 38.6 | 35.2 | 2 | 11 |
+| A whole quorum by prefix, once the struck are taken out | 23.8, 24.0 | 36.0 | 33.5 | 37.9 | 0 | 0 |
+| Both of the last two (the review's mend) | 23.8, 24.0 | 36.1 | 38.6 | 37.6 | 0 | 0 |
+| **A half quorum, once the struck are taken out** | 14.6, 14.4 | 29.4 | 27.0 | 33.5 | 0 | 2 |
+
+Counting falsehoods buys little, and takes away the gain against forgers that each lie alone, so it is left out. The whole quorum is the safest. But it needs 25 honest readers for each piece among 800,
+which is 25 shares for the mean member before any disputed piece is read, and so more than the goal of 26 for the worst. A team's honest members, who have read anyway, mostly make a half quorum.
+
+Two cheaper forms failed. If the struck count as voters in their places, the longest prefix is the count again, and adds nothing.
+Half of m(2c) without the majority let 292 liars and 14 victims win on a prefix of 400.
+
+## The advice
+
+The first version read 33.0 shares in 1.70 floors among 800 real processes. A log of each member's counts showed why. The median member knew of 126 convicts after 16 s, and of 297 after 25 s.
+All that time it read at the vault's full rate, as deep as if the convicts were silent. Four changes followed.
+
+- While convictions are pouring in, a member reads only for its own team and for disputed pieces. The wait lasts one patience, and begins again each time that another eighth of the declared liars is caught. So liars that get caught slowly can stretch it to about eight.
+- A piece that a convict lied about is pulled first, since a conviction is upheld only by a piece that is held. Before, some of 200 members still lacked a few strikes after a minute.
+- A member signs each testimony once, and checks each neighbour's once. Hundreds of convictions rest on a few chunks, and each had cost one signature and two checks.
+- Under any quorum, a survey skips the pieces that had enough readers at the last one, until a new member is suspect.
+
+Together they gave 17.7 shares in 1.57 floors. Only the first bears on the bill. The others were not timed one by one, as a run of 800 takes a whole machine.
 
 ## What it does not gain
 
@@ -49,4 +85,4 @@ Followers take no evidence, and so strike nobody. They wait for the endorsed lis
 
 ## Tests
 
-`planted/strikes_test.go` plants thirteen mistakes, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.
+`planted/strikes_test.go` plants fourteen mistakes, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.

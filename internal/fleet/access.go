@@ -31,6 +31,7 @@ type Access struct {
 	roster     atomic.Pointer[Roster]
 	credential atomic.Pointer[Credential] // nil at a member
 	newcomer   atomic.Pointer[Roster]     // see HeardNewcomer
+	enrolled   atomic.Pointer[keySet]
 	log        atomic.Pointer[slog.Logger]
 
 	refreshing sync.Mutex // held across a read, so that older files never follow newer ones
@@ -102,8 +103,21 @@ func (a *Access) Enrolled(key ed25519.PublicKey) bool {
 	if a == nil {
 		return true
 	}
-	_, found := a.Roster().Find(key)
-	return found
+	r, known := a.Roster(), a.enrolled.Load()
+	if known == nil || known.roster != r {
+		known = &keySet{r, make(map[string]bool, len(r.Peers))}
+		for _, p := range r.Peers {
+			known.keys[string(p.Key)] = true
+		}
+		a.enrolled.Store(known)
+	}
+	return known.keys[string(key)]
+}
+
+// A keySet spares a search of the roster for each signature.
+type keySet struct {
+	roster *Roster
+	keys   map[string]bool
 }
 
 // Follow calls Refresh at intervals, and logs refusals, until stop is called.

@@ -21,6 +21,20 @@ type Notary struct {
 	// Sign and Verify stand in for those of ed25519, if not nil.
 	Sign   func(key ed25519.PrivateKey, message []byte) []byte
 	Verify func(key ed25519.PublicKey, message, signature []byte) bool
+
+	// Hundreds of liars are convicted over a few chunks, and each piece of evidence has its sender's testimony. These spare repeating that work.
+	given   map[wire.Testimony]wire.Signature // by the testimony with no signature
+	checked map[wire.Testimony]bool
+}
+
+// mostRemembered bounds each of a Notary's maps.
+const mostRemembered = 1024
+
+func remember[V any](m *map[wire.Testimony]V, t wire.Testimony, value V) {
+	if *m == nil || len(*m) == mostRemembered {
+		*m = map[wire.Testimony]V{}
+	}
+	(*m)[t] = value
 }
 
 // digest is what gets signed. The job and the purpose are part of it, so that
@@ -85,12 +99,18 @@ func (n *Notary) testimonyDigest(t wire.Testimony) dataset.Hash {
 // Testify signs that a chunk has this leaf hash.
 func (n *Notary) Testify(chunk int64, leaf dataset.Hash) wire.Testimony {
 	t := wire.Testimony{Witness: n.Self, Chunk: chunk, Leaf: leaf}
-	t.Signature = n.sign(n.testimonyDigest(t))
+	if _, ok := n.given[t]; !ok {
+		remember(&n.given, t, n.sign(n.testimonyDigest(t)))
+	}
+	t.Signature = n.given[t]
 	return t
 }
 
 func (n *Notary) validTestimony(t wire.Testimony) bool {
-	return t.Chunk < n.Job.Layout.Chunks() && n.signed(t.Witness, n.testimonyDigest(t), t.Signature)
+	if !n.checked[t] && t.Chunk < n.Job.Layout.Chunks() && n.signed(t.Witness, n.testimonyDigest(t), t.Signature) {
+		remember(&n.checked, t, true)
+	}
+	return n.checked[t]
 }
 
 // SignFarewell signs that this peer needs nothing more, and what it found the data to be.

@@ -3,8 +3,11 @@ package ledger
 import "math/bits"
 
 // Under --exact-reads, a convict whose lie has been proved without this peer's own reads is struck. It is then known to be
-// one of the declared liars, so fewer of those are left to vote for a forgery. Where the struck stand in a piece's order plays
-// no part, because a vault can pick whom it misleads after the orders are drawn. journal/exact-reads.md has the argument.
+// one of the declared liars, so fewer of those are left to vote for a forgery. That count is what makes a lowered quorum safe.
+// Where the struck stand in an order never helps, because a vault can pick whom it misleads after the orders are drawn.
+//
+// The count fails if more members have bad reads than were declared, as behind a stale cache. As a second line of
+// defence, the voters must also have half a quorum by prefix among the readers that are not struck. See journal/exact-reads.md.
 
 // fewestOutnumbering keeps a single bad read from settling a piece, even once all the declared liars are struck.
 const fewestOutnumbering = 2
@@ -33,6 +36,31 @@ func (v *View) Outnumbering(struck int) int {
 		struck = 0
 	}
 	return max(v.job.Liars+1-struck, min(fewestOutnumbering, v.job.Liars+1))
+}
+
+// HalfQuorum is how many votes a lowered quorum needs among the first c readers that are not struck:
+// most of them, and half of what twice as many readers would need.
+func (v *View) HalfQuorum(c int) int { return max(c/2+1, (v.Table.Need(min(2*c, v.job.Peers))+1)/2) }
+
+// loweredShortfall is how many more votes or strikes t needs, at the least, for a lowered quorum.
+func (v *View) loweredShortfall(piece int, t *Tally) int {
+	if lacks := v.Outnumbering(v.struckCount) - v.unstruck(t); lacks > 0 || v.struckCount == 0 {
+		return lacks
+	}
+	readers, votes, least := 0, 0, v.Table.Quiet()
+	for _, peer := range v.order.Readers(piece) {
+		if v.Struck(peer) {
+			continue
+		}
+		if readers++; t.VotedBy(peer) {
+			votes++
+		}
+		need := v.HalfQuorum(readers)
+		if least = min(least, need-votes); least <= 0 || need-t.Votes() >= least {
+			break
+		}
+	}
+	return least
 }
 
 // unstruck counts the voters for t that are not struck.

@@ -49,15 +49,16 @@ func TestStrikesSettleAsTheRuleSays(t *testing.T) {
 				l.Strike(peer)
 				struck[peer] = struck[peer] || l.Convicted(peer) && draw%8 > 0
 			}
-			others, known := 0, 0
-			for peer := range k {
+			others, known, leads := 0, 0, false
+			for rank, peer := range readers {
 				if struck[peer] {
 					known++
 				} else if voted[peer] {
 					others++
+					leads = leads || 2*others > rank+1-known && 2*others >= l.Table.Need(min(2*(rank+1-known), k))
 				}
 			}
-			usual, outnumbers := mustBeHonest(l, readers, voted), others >= 2 && known <= liars && others+known > liars
+			usual, outnumbers := mustBeHonest(l, readers, voted), leads && others >= 2 && known <= liars && others+known > liars
 			if _, settled = l.Settled(0); settled != (usual || outnumbers) {
 				t.Fatalf("seed %d: settled is %t, but the rule says %t", seed, settled, !settled)
 			} else if settled && !usual {

@@ -28,8 +28,8 @@ func (q Question) caught(j *job.Job) *Caught {
 	return &Caught{Declared: q.Declaration.ExactReads, Fewest: j.Liars + 2 - voters, Night: q.forecast(j).caught}
 }
 
-// amongConvicts is the cost once the convicts lower the quorums. Few readers are needed then, but the
-// first pieces are read as if the liars were silent. The forecast allows a whole quiet night for both, and a chunk for each liar.
+// amongConvicts is the cost once the convicts lower the quorums. A team's honest members are then about enough,
+// but disputed pieces are read as if the liars were silent. The forecast allows a quiet night for both, and a chunk for each liar.
 func amongConvicts(j *job.Job, quiet reads) reads { return quiet.plus(each(float64(j.Liars))) }
 
 func (p *Plan) aboutExactReads() string {

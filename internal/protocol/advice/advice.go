@@ -121,6 +121,7 @@ type Advisor struct {
 	judged   int64 // the work that Changed has done since the last tick
 	released int   // private pieces, as of that tick
 
+	covered    bitset.Set // pieces that have had enough readers ahead of this peer since it last gained a suspect, or its stall changed
 	dissenters bitset.Set // see findDissenters
 	forGuesses int64      // see savesForPasses
 
@@ -149,7 +150,7 @@ func New(cfg Config) *Advisor {
 	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
 	a.shed, a.adopted, a.dissenters = bitset.New(n), bitset.New(n), bitset.New(a.job.Peers)
-	a.strikes = newStrikes(cfg.View)
+	a.strikes, a.covered = newStrikes(cfg.View), bitset.New(n)
 	a.initRegion()
 	a.forGuesses = cfg.Account.Credit() * 5 / 4
 	return a
@@ -301,6 +302,7 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	a.stalled = min(a.stalled, maxStall)
 	if stall := int(a.stalled); stall != a.stall {
 		a.stall, a.stale = stall, true
+		clear(a.covered)
 	}
 }
 

@@ -24,9 +24,14 @@ type trial struct {
 
 const trialPieces, target = 64, 63
 
-func newTrial(t *testing.T, liars int) *trial { return newTrialWith(t, liars, false) }
+// inTrials plays an attack by default, and under --exact-reads. Each goes past the declaration, so there only the half quorum stops it.
+func inTrials(t *testing.T, liars int, play func(*trial)) {
+	for name, exactReads := range map[string]bool{"default": false, "exact-reads": true} {
+		t.Run(name, func(t *testing.T) { play(newTrial(t, liars, exactReads)) })
+	}
+}
 
-func newTrialWith(t *testing.T, liars int, exactReads bool) *trial {
+func newTrial(t *testing.T, liars int, exactReads bool) *trial {
 	c := Config(job.Quorum, 800, 300, 4*trialPieces)
 	c.PieceChunks, c.Declaration.ExactReads = 4, exactReads
 	stage := NewStage(c)
@@ -139,83 +144,90 @@ func (r *trial) forge(victims int) {
 
 // One region's proxy gives zeros for a moment, while each team reads a piece. No wrong root has more than 13 or so signers.
 func TestVictimsOnDifferentPiecesDoNotAddUp(t *testing.T) {
-	r, victims := newTrial(t, 100), 0
-	for piece := range 32 {
-		region := slices.DeleteFunc(r.team(piece), func(peer int) bool { return peer%3 != 0 })
-		r.settle(piece, region)
-		for _, victim := range region {
-			r.accuse(victim, piece, 0, make([]byte, len(r.truth(piece))), r.leaf(piece, 0))
-			victims++
+	inTrials(t, 100, func(r *trial) {
+		victims := 0
+		for piece := range 32 {
+			region := slices.DeleteFunc(r.team(piece), func(peer int) bool { return peer%3 != 0 })
+			r.settle(piece, region)
+			for _, victim := range region {
+				r.accuse(victim, piece, 0, make([]byte, len(r.truth(piece))), r.leaf(piece, 0))
+				victims++
+			}
 		}
-	}
-	r.forge(victims)
+		r.forge(victims)
+	})
 }
 
 // A cache has one stale chunk. Liars ask its readers about it, and each testifies to what it read. None votes for a wrong root.
 func TestTestimonyAboutOneStaleChunkIsNoVote(t *testing.T) {
-	r, victims := newTrial(t, 2), 0
-	r.settle(0, nil)
-	stale := r.Job.Leaves(0, r.Copy(0, Other).Data())[0]
-	for peer := 0; victims < r.Job.Liars; peer++ {
-		if r.honest(peer) {
-			r.Note(r.liars[0], &wire.Evidence{Offence: wire.Perjury, Lie: r.Notary(peer).Testify(0, stale), Truth: r.Notary(r.liars[0]).Testify(0, r.leaf(0, 0))})
-			victims++
+	inTrials(t, 2, func(r *trial) {
+		victims := 0
+		r.settle(0, nil)
+		stale := r.Job.Leaves(0, r.Copy(0, Other).Data())[0]
+		for peer := 0; victims < r.Job.Liars; peer++ {
+			if r.honest(peer) {
+				r.Note(r.liars[0], &wire.Evidence{Offence: wire.Perjury, Lie: r.Notary(peer).Testify(0, stale), Truth: r.Notary(r.liars[0]).Testify(0, r.leaf(0, 0))})
+				victims++
+			}
 		}
-	}
-	r.forge(victims)
+		r.forge(victims)
+	})
 }
 
 // Each read of one piece is zeros from another offset on. All roots differ, but the liars name the last chunk.
 func TestVictimsWhoseRootsAllDifferDoNotAddUp(t *testing.T) {
-	r := newTrial(t, 292)
-	victims := r.team(0)
-	r.settle(0, victims)
-	for n, victim := range victims {
-		data := r.truth(0)
-		clear(data[5*n:])
-		r.accuse(victim, 0, 3, data, r.leaf(0, 3))
-	}
-	r.forge(len(victims))
+	inTrials(t, 292, func(r *trial) {
+		victims := r.team(0)
+		r.settle(0, victims)
+		for n, victim := range victims {
+			data := r.truth(0)
+			clear(data[5*n:])
+			r.accuse(victim, 0, 3, data, r.leaf(0, 3))
+		}
+		r.forge(len(victims))
+	})
 }
 
 // No two honest peers get the same wrong chunk. The judge's read of one chunk is among the damaged ones, so it
 // convicts each victim for a chunk that the victim had right, and that is the same for all of them.
 func TestAJudgesBadReadDoesNotMakeVictimsAlike(t *testing.T) {
-	r := newTrial(t, 292)
-	victims := r.team(0)
-	for n, victim := range victims {
-		data := r.truth(0)
-		binary.BigEndian.PutUint64(data, uint64(n))
-		if r.accuse(victim, 0, 3, data, dataset.Hash{1}); n == 0 {
-			if !slices.Contains(r.State.Questions(), 3) {
-				t.Fatal("the peer does not ask the vault")
+	inTrials(t, 292, func(r *trial) {
+		victims := r.team(0)
+		for n, victim := range victims {
+			data := r.truth(0)
+			binary.BigEndian.PutUint64(data, uint64(n))
+			if r.accuse(victim, 0, 3, data, dataset.Hash{1}); n == 0 {
+				if !slices.Contains(r.State.Questions(), 3) {
+					r.t.Fatal("the peer does not ask the vault")
+				}
+				misread := r.truth(0)[3*r.Job.ChunkSize:]
+				misread[0] ^= 1
+				r.Step(step.ChunkRead{Chunk: 3, Data: misread})
 			}
-			misread := r.truth(0)[3*r.Job.ChunkSize:]
-			misread[0] ^= 1
-			r.Step(step.ChunkRead{Chunk: 3, Data: misread})
 		}
-	}
-	for _, peer := range r.State.Order.Readers(0) {
-		if !r.State.Sure(0) && r.honest(peer) && !slices.Contains(victims, peer) {
-			r.Vouch(peer, 0, True)
+		for _, peer := range r.State.Order.Readers(0) {
+			if !r.State.Sure(0) && r.honest(peer) && !slices.Contains(victims, peer) {
+				r.Vouch(peer, 0, True)
+			}
 		}
-	}
-	if r.Offer(0, True) || !r.State.Rereads().Has(0) {
-		t.Fatal("the peer does not doubt its read")
-	}
-	r.Do(func() { r.State.Read(step.PieceRead{Piece: 0, Root: r.Root(0, True), Data: r.truth(0)}) })
-	r.stores()
-	r.forge(len(victims))
+		if r.Offer(0, True) || !r.State.Rereads().Has(0) {
+			r.t.Fatal("the peer does not doubt its read")
+		}
+		r.Do(func() { r.State.Read(step.PieceRead{Piece: 0, Root: r.Root(0, True), Data: r.truth(0)}) })
+		r.stores()
+		r.forge(len(victims))
+	})
 }
 
 // No two honest peers get the same wrong chunk. Each signs its read, loses it in a crash, and then signs the truth.
 func TestVictimsThatCorrectThemselvesDoNotAddUp(t *testing.T) {
-	r := newTrial(t, 292)
-	victims := r.team(0)
-	for n, victim := range victims {
-		data := r.truth(0)
-		binary.BigEndian.PutUint64(data, uint64(n))
-		r.Note(r.liars[0], &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*r.sign(victim, 0, data), *r.sign(victim, 0, r.truth(0))}})
-	}
-	r.forge(len(victims))
+	inTrials(t, 292, func(r *trial) {
+		victims := r.team(0)
+		for n, victim := range victims {
+			data := r.truth(0)
+			binary.BigEndian.PutUint64(data, uint64(n))
+			r.Note(r.liars[0], &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*r.sign(victim, 0, data), *r.sign(victim, 0, r.truth(0))}})
+		}
+		r.forge(len(victims))
+	})
 }
