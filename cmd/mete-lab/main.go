@@ -24,7 +24,11 @@ func main() {
 		}
 	}
 	for _, command := range commands {
-		root.AddCommand(command())
+		cmd := command()
+		if namesake, _, err := root.Find([]string{cmd.Name()}); err == nil && namesake != root { // as 'mete run' is
+			root.RemoveCommand(namesake)
+		}
+		root.AddCommand(cmd)
 	}
 	os.Exit(cli.Run(root, os.Args[1:]))
 }
