@@ -187,7 +187,7 @@ func (r *Rogue) introduce(now time.Duration, l *rogueLink, m *wire.Peers) {
 	if r.Tactic != Hide {
 		r.out.Send(l.Link, &wire.Have{Fresh: true, Runs: []wire.Run{{To: r.Job.Layout.Pieces()}}})
 	}
-	if r.Tactic == Stall && r.Job.Rule.Signed() {
+	if r.Tactic == Stall && r.Job.Rule != job.Seal {
 		offer := &wire.Offer{}
 		for peer := range min(r.Job.Peers, wire.MaxIDs/2) {
 			offer.IDs = append(offer.IDs, wire.NoteID{Kind: wire.ClaimsNote, Peer: peer, Seq: 200}, wire.NoteID{Kind: wire.FarewellNote, Peer: peer})

@@ -8,11 +8,12 @@ import (
 
 // A role is one peer's part in a scenario.
 type role struct {
-	name   string
-	region int // from 1
-	zone   int // from 0
-	group  *Group
-	link   Link
+	name    string
+	region  int // from 1
+	zone    int // from 0
+	follows bool
+	group   *Group
+	link    Link
 }
 
 // cast gives out the roles, in roster order. Regions are equal runs of the
@@ -21,7 +22,7 @@ func (sc *Scenario) cast() ([]role, error) {
 	rest := &Group{Name: "rest"}
 	roles := make([]role, sc.Peers)
 	for i := range roles {
-		roles[i] = role{name: fmt.Sprint("p", i), region: 1 + i*sc.Regions/sc.Peers, zone: i % max(sc.Zones, 1), group: rest, link: sc.Link}
+		roles[i] = role{name: fmt.Sprint("p", i), region: 1 + i*sc.Regions/sc.Peers, zone: i % max(sc.Zones, 1), follows: sc.follows(i), group: rest, link: sc.Link}
 	}
 	shuffled := rand.New(rand.NewPCG(sc.Seed, 0)).Perm(sc.Peers)
 	for _, regional := range []bool{true, false} { // so that no other group empties a region first
@@ -32,7 +33,7 @@ func (sc *Scenario) cast() ([]role, error) {
 			}
 			wanted := g.Count
 			for _, at := range shuffled {
-				if r := &roles[at]; wanted > 0 && r.group == rest && (!regional || r.region == g.Region) {
+				if r := &roles[at]; wanted > 0 && r.group == rest && r.follows == (sc.Members > 0) && (!regional || r.region == g.Region) {
 					wanted--
 					r.group = g
 					if g.Link != nil {

@@ -81,6 +81,9 @@ func TestFleets(t *testing.T) {
 			"groups": [{"name": "forgers", "count": 2, "attacks": ["bury", "squat"]}, {"name": "leech", "count": 1, "attacks": ["leech"]}],
 			"limits": {"liars_caught": 1, "disk_copies": 1.2, "extra_disk_mb": 100}`,
 
+		"hostile followers": `"members": 3, "vault": {"bytes": 2000001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--liars=0"],
+			"groups": [{"name": "rogues", "count": 4, "tactics": ["hide", "stall", "forge", "meddle"]}]`,
+
 		"half may lie": `"vault": {"bytes": 500001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.5},
 			"groups": [{"name": "liars", "count": 7, "forge_one_in": 5, "collude": true}]`,
 	} {

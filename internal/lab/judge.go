@@ -46,7 +46,7 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 func judge(sc *Scenario, seen observation) *Report {
 	r := &Report{
 		About: sc.About, Seed: sc.Seed, Bytes: sc.Vault.Bytes, Chunks: seen.chunks,
-		Share:    float64(seen.chunks) / ((1 - sc.Declare.Beta) * float64(sc.Peers)),
+		Share:    float64(seen.chunks) / ((1 - sc.Declare.Beta) * float64(sc.members())),
 		Requests: seen.requests, BetweenZones: seen.betweenZones,
 		BetweenRegions: seen.betweenRegions, LabCPUSeconds: seen.labCPU.Seconds(), TurnedAway: seen.turnedAway,
 		Steps: seen.steps, Peers: seen.peers, Misses: brokenPromises(seen.peers),
@@ -106,7 +106,7 @@ func judge(sc *Scenario, seen observation) *Report {
 func vaultFloor(sc *Scenario, seen observation) float64 {
 	absent := 0
 	for _, p := range seen.peers {
-		if p.Starts == 0 {
+		if p.Starts == 0 && sc.Members == 0 { // or else only followers can be absent
 			absent++
 		}
 	}
@@ -118,10 +118,10 @@ func vaultFloor(sc *Scenario, seen observation) float64 {
 		return alone
 	}
 	liars := 0
-	if d := sc.Declare; d.Faults == "byzantine" && sc.Vault.Publishes == "" {
-		liars = int(cmp.Or(d.Liars, d.Beta) * float64(sc.Peers))
+	if d := sc.Declare; d.Faults == "byzantine" && sc.Vault.Publishes == "" && !slices.Contains(sc.Args, "--liars=0") {
+		liars = int(cmp.Or(d.Liars, d.Beta) * float64(sc.members()))
 	}
-	return alone * quorum.Floor(sc.Peers, liars, absent, sc.Declare.Risk) / float64(sc.Peers)
+	return alone * quorum.Floor(sc.members(), liars, absent, sc.Declare.Risk) / float64(sc.members())
 }
 
 // brokenPromises gives a line for each promise that any peer broke.
@@ -150,6 +150,7 @@ func (r *Report) checkLimits(sc *Scenario, lateness Spread) {
 	}
 	l := sc.Limits
 	atMost("shares read, less the extra reads", r.Shares.Worst-l.ExtraReads/r.Share, l.Shares)
+	atMost("copies read", float64(r.Reads)/float64(r.Chunks), l.CopiesRead)
 	atMost("time over floor, less the slack", lateness.Worst, l.OverFloor)
 	atMost("copies between regions", float64(r.BetweenRegions)/float64(r.Bytes), l.BetweenRegions)
 	atMost("copies received", r.Received.Worst, l.Received)

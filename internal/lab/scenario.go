@@ -18,6 +18,7 @@ type Scenario struct {
 	Seed  uint64 `json:"seed"` // picks the data, the groups' members and the damage
 
 	Peers   int  `json:"peers"`
+	Members int  `json:"members"` // if not zero, only so many of the peers are on the roster, and the rest follow
 	Regions int  `json:"regions"`
 	Zones   int  `json:"zones"` // in each region
 	Link    Link `json:"link"`
@@ -81,7 +82,7 @@ type Declaration struct {
 // direct reports whether peers must refuse low-query mode.
 func (d Declaration) direct() bool { return d.Faults == "byzantine" && d.Beta >= 0.5 }
 
-// A Group is some peers, drawn at random. No peer is in two groups.
+// A Group is some peers, drawn at random from the followers if there are any. No peer is in two groups.
 type Group struct {
 	Name   string   `json:"name"`
 	Count  int      `json:"count"`
@@ -90,8 +91,9 @@ type Group struct {
 	Link   *Link    `json:"link"`
 	Args   []string `json:"args"`
 
-	// Either of these makes the group liars.
+	// Any of these makes the group liars.
 	Attacks    []string `json:"attacks"`      // the adversary plays them, from before the run until its end
+	Tactics    []string `json:"tactics"`      // they are hostile followers, each in a process of its own
 	ForgeOneIn int      `json:"forge_one_in"` // the vault hands them so many chunks with a bit flipped
 	// Collude gives the same forgeries to every liar that has it.
 	Collude bool `json:"collude"`
@@ -99,7 +101,7 @@ type Group struct {
 
 func (g *Group) attacks() bool { return len(g.Attacks) > 0 }
 
-func (g *Group) lies() bool { return g.attacks() || g.ForgeOneIn > 0 }
+func (g *Group) lies() bool { return g.attacks() || g.Tactics != nil || g.ForgeOneIn > 0 }
 
 // A Step is one entry of the timeline. Steps are taken in order, each once both of its conditions hold.
 type Step struct {
@@ -117,6 +119,7 @@ type Step struct {
 type Limits struct {
 	Shares         float64  `json:"shares"`      // the worst honest peer's reads ...
 	ExtraReads     float64  `json:"extra_reads"` // ... less this many chunks
+	CopiesRead     float64  `json:"copies_read"` // all honest peers' reads
 	OverFloor      float64  `json:"over_floor"`  // the slowest undisturbed peer's time ...
 	Slack          Duration `json:"slack"`       // ... less this long
 	BetweenRegions float64  `json:"copies_between_regions"`
@@ -162,6 +165,8 @@ func (sc *Scenario) check() error {
 	switch {
 	case sc.Peers < 1 || sc.Regions < 1:
 		return errors.New("peers and regions must be at least 1")
+	case sc.Members < 0 || sc.Members > sc.Peers:
+		return errors.New("members must be between 0 and peers")
 	case v.Bytes < 1 || v.ChunkSize < 1 || v.Files < 0 || v.Rate < 0:
 		return errors.New("the vault needs bytes and chunk_bytes of at least 1, and nothing negative")
 	case !slices.Contains([]string{"", "checksum", "seal"}, v.Publishes):
@@ -181,6 +186,9 @@ func (sc *Scenario) check() error {
 		}
 		if g.Count < 1 || g.ForgeOneIn < 0 || g.Link != nil && min(g.Link.Down, g.Link.Up) < 0 {
 			return fmt.Errorf("group %q needs a count of at least 1, and nothing negative", g.Name)
+		}
+		if g.Tactics != nil && (sc.Members == 0 || len(g.Tactics) == 0) || g.attacks() && sc.Members > 0 {
+			return fmt.Errorf("group %q cannot be played: tactics are for a scenario with members, and attacks for one without", g.Name)
 		}
 		taken[g.Name] = true
 	}
