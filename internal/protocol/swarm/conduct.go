@@ -3,6 +3,7 @@ package swarm
 import (
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 )
@@ -14,7 +15,7 @@ type conduct struct {
 	muted   time.Duration // until then, its offers are ignored
 	strikes int           // times that it was muted
 	owed    int           // pieces that it must deliver before its offers are relied on again
-	allowed int           // requests at once, if not 0: one after a strike, and one more for each sound piece since
+	allowed int           // requests at once, if not 0: one at first for a follower that may lie, one after a strike, and one more for each sound piece since
 	waste   int           // bytes of its recipes that failed, less an eighth of its pieces
 
 	banned   time.Duration // until then, it gets no link
@@ -90,6 +91,28 @@ func (s *Swarm) ban(l *link) {
 // unwelcome reports whether there is to be no new link with a peer.
 func (s *Swarm) unwelcome(peer int) bool {
 	return peer == s.self || s.isMember(peer) && s.view.Ledger.Convicted(peer) || s.now < s.contacts[peer].banned
+}
+
+// forged reports whether no honest neighbour would have sent a piece with this root.
+// Where members are trusted, a follower holds only what one of them has signed, and signed roots differ only after a damaged read.
+func (s *Swarm) forged(l *link, i int, root dataset.Hash) bool {
+	v := s.view
+	if v.Attested() && !s.isMember(l.peer) {
+		return !v.Doubted(i) && !v.Retrying(i) && !v.Backed(i, root)
+	}
+	return s.onlySettled(i) && v.Sure(i) && root != v.Truth(i)
+}
+
+// mayLead reports whether to believe a neighbour that says that it is ahead. That sets a member's deadline for
+// its reads, and has a follower dial more links. So where followers may lie, one must first have delivered, and only followers believe it.
+func (s *Swarm) mayLead(l *link) bool {
+	return !s.job.Declaration.Byzantine || s.isMember(l.peer) || s.heeds(l) && s.contacts[l.peer].given > 0 && s.delivers(l)
+}
+
+// idles reports whether, where nodes may lie, a neighbour is unlikely to pass a piece on. It has
+// given nothing, although it has had a newcomer's allowance, owes an answer, or claims to have everything.
+func (s *Swarm) idles(l *link) bool {
+	return s.job.Declaration.Byzantine && s.contacts[l.peer].given == 0 && (l.finished || s.debt(l, 0) >= 0 || s.late(l))
 }
 
 // onlySettled reports whether an honest peer passes a piece on only once it is settled.

@@ -26,6 +26,7 @@ type caller struct {
 	wire.Node
 	name   string
 	called time.Duration
+	turns  int // its calls so far, but for those that pestered
 }
 
 // add notes a call, and reports whether the caller is new. In a full directory a new one replaces one at random.
@@ -39,16 +40,28 @@ func (d *directory) add(name string, node wire.Node, now time.Duration, random *
 		at = random.IntN(maxCallers)
 		delete(d.byName, d.entries[at].name)
 	}
-	d.entries[at], d.byName[name] = caller{node, name, now}, at
+	turns := 1
+	if known {
+		turns += d.entries[at].turns
+	}
+	d.entries[at], d.byName[name] = caller{node, name, now, turns}, at
 	return !known
 }
 
 // pesters reports whether a follower calls a much-sought member sooner than a hungry one would.
 // Where nodes may lie it then gets no link, or those that call most often would win every free place.
+// While the member is at work, the wait doubles with each turn that the caller has had, since honest followers seldom need another.
 func (s *Swarm) pesters(name string) bool {
 	d := &s.open.callers
 	at, known := d.byName[name]
-	return known && s.job.Declaration.Byzantine && !s.view.Follows() && len(d.entries) > maxInbound && s.now-d.entries[at].called < hungryAsks*3/4
+	if !known || !s.job.Declaration.Byzantine || s.view.Follows() || len(d.entries) <= maxInbound {
+		return false
+	}
+	wait := hungryAsks * 3 / 4
+	if !s.view.Complete() {
+		wait = backoff(wait, d.entries[at].turns)
+	}
+	return s.now-d.entries[at].called < wait
 }
 
 // in counts the callers in a place's zone.

@@ -169,12 +169,12 @@ func (s *Swarm) hasLiveMember(p place.Place) bool {
 
 // dealtTo reports whether a piece that is new to this member's zone is for one of its followers there to fetch first.
 func (s *Swarm) dealtTo(l *link, i int) bool {
-	turn, turns := 0, 0
+	turn, turns := -1, 0
 	for _, other := range s.links {
-		if other == l {
-			turn = turns
-		}
-		if other.open && !other.remote() {
+		if other.open && !other.remote() && !s.idles(other) {
+			if other == l {
+				turn = turns
+			}
 			turns++
 		}
 	}

@@ -198,7 +198,7 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, spared int) bool {
 		return f.excused >= 0
 	}
 	s.release(l, r)
-	if len(m.Data) != r.size || c.Intact() && s.onlySettled(i) && s.view.Sure(i) && c.Root() != s.view.Truth(i) {
+	if len(m.Data) != r.size || c.Intact() && s.forged(l, i, c.Root()) {
 		return false
 	}
 	f.moved = s.now
@@ -279,7 +279,9 @@ func (s *Swarm) ageFarOffers() {
 	abroad, nearby := bitset.New(s.view.Pieces()), bitset.New(s.view.Pieces())
 	for _, l := range s.links {
 		into := nearby
-		if l.remote() {
+		if !s.heeds(l) {
+			continue
+		} else if l.remote() {
 			if into = abroad; l.greeted {
 				s.widen(l)
 			}
@@ -321,7 +323,7 @@ func (s *Swarm) doubtOffers(nearby bitset.Set, hungry bool) {
 
 // outrun reports whether peers may lie, and a neighbour outside this rack says that it is done.
 func (s *Swarm) outrun() bool {
-	return s.job.Declaration.Byzantine && slices.ContainsFunc(s.links, func(l *link) bool { return l.finished && l.distance != place.SameRack })
+	return s.job.Declaration.Byzantine && slices.ContainsFunc(s.links, func(l *link) bool { return l.finished && l.distance != place.SameRack && s.heeds(l) })
 }
 
 // dripFed stands in for hunger where a drip is the best that this peer has known: it has
