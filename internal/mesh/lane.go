@@ -173,6 +173,8 @@ func (l *Link) lanesChanged() {
 
 func (n *lane) write() error {
 	w := writer{link: n.link, socket: n.socket, secure: n.secure, onLane: true}
+	woken := make(chan struct{}, 1)
+	w.turn = turn{link: n.link, wake: woken}
 	for {
 		if err := n.socket.raw.awaitRoom(); err != nil {
 			return err
@@ -185,8 +187,15 @@ func (n *lane) write() error {
 		w.begin(piece)
 		for w.offset < w.piece.size {
 			size := int(n.socket.burst.Load())
-			slice, wait := n.link.mesh.uplink.book(min(size, w.piece.size-w.offset), piece.yields, false)
-			time.Sleep(wait)
+			slice := w.paced(min(size, w.piece.size-w.offset))
+			if slice == 0 {
+				select {
+				case <-woken:
+					continue
+				case <-n.socket.ctx.Done():
+					return n.socket.ctx.Err()
+				}
+			}
 			batch := getBatch(size)
 			*batch = w.appendSlice(*batch, slice, size)
 			if err := n.socket.send(n.secure, batch, size); err != nil {

@@ -13,6 +13,7 @@ type uplink struct {
 	mu    sync.Mutex
 	pacer flow.Pacer
 	epoch time.Time
+	timer *time.Timer // for the next turn
 }
 
 // SetPace limits the rate at which pieces leave.
@@ -23,38 +24,63 @@ func (m *Mesh) SetPace(pace step.Pace) {
 	if u.pacer.Pace = pace; u.epoch.IsZero() {
 		u.epoch = time.Now()
 	}
+	u.release()
 }
 
-func (u *uplink) book(n int, yields, whole bool) (int, time.Duration) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.pacer.Rate == 0 {
-		return n, 0
+// release wakes the writers whose turns have come, and sets the timer for the next. The lock is held.
+func (u *uplink) release() {
+	switch after, again := u.pacer.Release(time.Since(u.epoch)); {
+	case again && u.timer != nil:
+		u.timer.Reset(after)
+	case again:
+		u.timer = time.AfterFunc(after, func() {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			u.release()
+		})
 	}
-	return u.pacer.Book(time.Since(u.epoch), n, yields, whole)
+}
+
+// A turn is one writer's place at the pacer. The uplink's lock guards it.
+type turn struct {
+	link    *Link
+	wake    chan<- struct{}
+	yields  bool // the piece that the writer has begun does
+	bytes   int  // that it has asked for and not sent
+	waiting bool
+}
+
+func (t *turn) Yields() bool { return t.yields && t.link.pressing.Load() == 0 }
+
+func (t *turn) Go() {
+	t.waiting = false
+	signal(t.wake)
 }
 
 // paced returns how many of its piece's next n bytes a link may send now. If it may send none, its writer is woken when its turn comes.
-// A piece that does not go in parts is booked whole, since no message can pass once it has begun.
+// A piece that does not go in parts is asked for whole, since no message can pass once it has begun.
 func (w *writer) paced(n int) int {
-	if w.link.Visit || !w.inParts() && w.offset > 0 {
+	sliced := w.inParts() || w.onLane
+	if w.link.Visit || !sliced && w.offset > 0 {
 		return n
 	}
-	if w.booked == 0 {
-		want, wait := n, time.Duration(0)
-		if !w.inParts() {
-			want = w.piece.size
+	u, t := &w.link.mesh.uplink, &w.turn
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if t.bytes == 0 && u.pacer.Rate == 0 {
+		return n
+	} else if t.bytes == 0 {
+		if t.yields, t.bytes = w.piece.yields, w.piece.size; sliced {
+			t.bytes = u.pacer.Slice(n, t)
 		}
-		if w.booked, wait = w.link.mesh.uplink.book(want, w.piece.yields, !w.inParts()); wait > 0 {
-			w.turn = time.Now().Add(wait)
-			time.AfterFunc(wait, w.link.wakeWriter)
+		if t.waiting = !u.pacer.Ask(time.Since(u.epoch), t.bytes, t); t.waiting {
+			u.release()
 		}
 	}
-	if !w.turn.IsZero() && time.Now().Before(w.turn) {
+	if t.waiting {
 		return 0
 	}
-	n = min(n, w.booked)
-	w.booked, w.turn = 0, time.Time{}
+	n, t.bytes = min(n, t.bytes), 0
 	return n
 }
 

@@ -3,7 +3,6 @@ package mesh
 import (
 	"encoding/binary"
 	"io"
-	"time"
 
 	"mete/internal/wire"
 )
@@ -24,8 +23,7 @@ type writer struct {
 
 	delta *io.SectionReader // is sent in place of the piece, if not nil
 
-	booked int       // bytes that the pacer has allowed
-	turn   time.Time // from then
+	turn turn
 
 	sent      int64 // bytes, in all parts
 	encrypted bool  // the batch has been, and so takes no more
@@ -33,6 +31,7 @@ type writer struct {
 
 func (w *writer) run() {
 	l := w.link
+	w.turn = turn{link: l, wake: l.wake}
 	if w.socket, w.secure = l.socket, l.secure; l.Visit && l.Dialed {
 		w.secure = visitorWriter{l.secure}
 	}

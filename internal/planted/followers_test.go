@@ -28,6 +28,8 @@ var amongFollowers = []mutant{
 		"sim.TestFollowersLearnOfAWrongHashWithoutReading", "FAIL"},
 	{"no member feeds a zone that has none", "protocol/swarm/feed.go", "return feeders > 0 && ", "return false && ",
 		"sim.TestAboutOneCopyEntersAZoneWithNoMember", "that is more than"},
+	{"a lone member feeds its zone alone", "place/place.go", "return m.followed && zone > 0", "return false && zone > 0",
+		"sim.TestAFewMembersFeedManyFollowers", "that is more than"},
 	{"followers do not make a zone a site", "place/place.go", "\tm.followed = true\n", "\tm.sizes = defaultSizes\n",
 		"sim.TestFollowersKeepTheirTrafficInTheirRackAndZone", "that is more than"},
 }

@@ -29,6 +29,7 @@ type Speeds struct {
 	Got      int64   // bytes of pieces that have come by this link
 	Queue    int     // microseconds that all messages wait on their way in to it
 	Due      int     // milliseconds; it takes over reads only from a member that would need longer for them
+	Late     int     // thousandths of its floor for which its downlink has stood idle
 	Full     bool    // its downlink has had a queue at that rate. If not, it may be faster than it knows
 	Relays   bool    // it offers each of its reads as fresh to one neighbour, which is to export it and say that it has it
 	Faster   []Speed // at most MaxFaster of its fastest neighbours
@@ -51,6 +52,7 @@ func (m *Speeds) code(c *coder) {
 	number(c, &m.Got, 1<<62)
 	c.index(&m.Queue)
 	c.index(&m.Due)
+	c.index(&m.Late)
 	c.flag(&m.Full)
 	c.flag(&m.Relays)
 	length(c, &m.Faster, MaxFaster)

@@ -131,7 +131,7 @@ func (c *Controller) Fast() bool { return c.wirePeak > fastRate }
 func (c *Controller) Window(p Path, weight float64, links int) int {
 	margin := nearMargin
 	if p.Far {
-		margin = farMargin - c.intake.tight*(farMargin-nearMargin)
+		margin = farMargin - c.intake.tight
 	}
 	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.Out, max(c.queues.ownOut-2*c.queues.in, 0)) + 10*time.Millisecond
 	queued := c.queued() * weight

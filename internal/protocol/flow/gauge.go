@@ -24,6 +24,8 @@ type tally struct {
 const (
 	shortestSample = 4 * step.TickEvery
 	longestSample  = 4 * time.Second
+	// After a lost packet, or a wait for the processor, all the windows can arrive at once. A sample of this many bytes dwarfs that.
+	longestBurst = 8 * usualLinks * queuedPerLink
 	// A best rate sinks soonest while traffic queues on the link, since its rate is then what it carries.
 	fullMemory = 2 * time.Second
 	idleMemory = 5 * time.Second
@@ -39,7 +41,7 @@ func (g *Gauge) measure(now, elapsed, memory time.Duration) {
 	}
 	g.samples = append(g.samples, tally{now, g.total})
 	telling := func(from tally) bool {
-		return now-from.at >= longestSample || now-from.at >= shortestSample && g.total-from.bytes >= min(max(g.enough, g.total/4), 4*g.enough)
+		return now-from.at >= longestSample || now-from.at >= shortestSample && g.total-from.bytes >= min(max(g.enough, g.total/2), longestBurst)
 	}
 	for len(g.samples) > 1 && telling(g.samples[1]) {
 		g.samples = g.samples[1:]

@@ -18,7 +18,7 @@ type intake struct {
 	roomy   time.Duration // for how long it has had none, with the usual windows
 
 	room  float64 // bytes that all windows together may keep queued, or 0 for the usual
-	tight float64 // how far the windows of far links are narrowed, from 0 to 1
+	tight float64 // the round trips by which the windows of far links are narrowed
 }
 
 func (c *Controller) queuedIn() bool { return c.queues.in > tolerated(fullQueue, c.Down.Best) }
@@ -50,10 +50,15 @@ func (c *Controller) measureIntake(elapsed time.Duration) {
 // steerIntake narrows all windows together while there is a queue, and otherwise widens them.
 func (c *Controller) steerIntake(elapsed time.Duration, need Need) {
 	in, seconds := &c.intake, elapsed.Seconds()
-	if c.queues.in > tolerated(2*shortQueue, c.Down.Best) {
-		in.tight = min(in.tight+2*seconds, 1)
+	// A far link queues whatever its window has over one round trip, and so crowds out the near ones.
+	limit, narrowest := 2*shortQueue, nearMargin
+	if need.Uneven {
+		limit, narrowest = fullQueue, 0.8
+	}
+	if margin := farMargin - in.tight; c.queues.in > tolerated(limit, c.Down.Best) {
+		in.tight = farMargin - max(margin/(1+4*seconds), narrowest)
 	} else {
-		in.tight = max(in.tight-seconds/2, 0)
+		in.tight = max(farMargin-margin*(1+seconds), 0)
 	}
 	usual, least, queued := usualLinks*c.queued(), 2.0*leastWindow, c.queuedIn()
 	if need.Reading {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"mete/internal/protocol/step"
@@ -12,7 +13,22 @@ import (
 // not in the network, where they would also delay the requests and acknowledgements on which the downlink depends.
 type Pacer struct {
 	step.Pace
-	first, rest time.Duration // when the next bytes may go, of the pieces that do not yield and of those that do
+	free    time.Duration // when the bytes that were let through will have left
+	overdue time.Duration // from then, a link that yields is passed over no longer
+	waiting []turn        // oldest first
+}
+
+// A Sender is one link that has bytes to send.
+type Sender interface {
+	// Yields reports whether all its pieces are to wait for those of other links. That may change while it waits.
+	Yields() bool
+	// Go tells it that its turn has come.
+	Go()
+}
+
+type turn struct {
+	Sender
+	bytes int
 }
 
 const (
@@ -20,30 +36,65 @@ const (
 	leastSlice = 8 << 10
 	// catchUp is the unused time that may be made up for. Timers and writers are late by about that much.
 	catchUp = 3 * sliceTime
-	// longestYield is how far other pieces can put off those that yield. So each link gets a few slices a second.
-	longestYield = 300 * time.Millisecond
-	// longestTurn bounds every wait. A turn that is booked stands, though the rate may have been far too low.
-	longestTurn = 2 * time.Second
+	// leastShare is the part of the rate that is kept for the links that yield, so that their requests are answered in the end.
+	leastShare = 1.0 / 32
+	// longestDebt is how far pieces that are not held to the rate can put off those that are.
+	longestDebt = 100 * time.Millisecond
+	// longestTurn bounds the time that one turn counts for, as the rate may be far too low.
+	longestTurn = time.Second
 )
 
-// Book returns how many of n bytes a link may send next, and after how long. It takes all of them if whole is set.
-func (p *Pacer) Book(now time.Duration, n int, yields, whole bool) (int, time.Duration) {
+// Slice is how many of n bytes to ask for at once.
+func (p *Pacer) Slice(n int, s Sender) int {
+	if !p.holds(s) {
+		return n
+	}
+	return min(n, max(int(p.Rate*sliceTime.Seconds()), leastSlice))
+}
+
+func (p *Pacer) holds(s Sender) bool { return p.Rate > 0 && (p.Strict || s.Yields()) }
+
+// Ask reports whether a link may send some bytes now. If not, a later call to Release lets it Go.
+func (p *Pacer) Ask(now time.Duration, bytes int, s Sender) bool {
+	if p.holds(s) && (len(p.waiting) > 0 || p.free > now) {
+		p.waiting = append(p.waiting, turn{s, bytes})
+		return false
+	}
+	p.charge(now, bytes)
+	return true
+}
+
+// charge returns how long the bytes take.
+func (p *Pacer) charge(now time.Duration, bytes int) time.Duration {
 	if p.Rate == 0 {
-		return n, 0
+		return 0
 	}
-	if !whole && (yields || p.Strict) {
-		n = min(n, max(int(p.Rate*sliceTime.Seconds()), leastSlice))
+	took := time.Duration(min(float64(bytes)/p.Rate, longestTurn.Seconds()) * float64(time.Second))
+	p.free = min(max(p.free, now-catchUp), now+longestDebt) + took
+	return took
+}
+
+// Release lets the links Go whose turns have come. If others still wait, it says after how long to call it again.
+func (p *Pacer) Release(now time.Duration) (after time.Duration, again bool) {
+	for len(p.waiting) > 0 {
+		next := slices.IndexFunc(p.waiting, func(t turn) bool { return !t.Yields() })
+		oldest := slices.IndexFunc(p.waiting, turn.Yields)
+		yields := next < 0 || oldest >= 0 && now >= p.overdue
+		if yields {
+			next = max(oldest, 0)
+		}
+		t, at := p.waiting[next], p.free
+		if !p.Strict {
+			at = min(at, p.overdue)
+		}
+		if at > now && p.holds(t) {
+			return at - now, true
+		}
+		p.waiting = slices.Delete(p.waiting, next, next+1)
+		if took := p.charge(now, t.bytes); yields {
+			p.overdue = now + min(time.Duration(float64(took)/leastShare), longestTurn)
+		}
+		t.Go()
 	}
-	took := time.Duration(float64(n) / p.Rate * float64(time.Second))
-	p.first, p.rest = min(max(p.first, now-catchUp), now+longestTurn), min(max(p.rest, now-catchUp), now+longestTurn)
-	if at := p.rest; yields {
-		p.rest += took
-		return n, max(at-now, 0)
-	}
-	p.rest = max(p.rest, min(p.rest+took, now+longestYield))
-	if at := p.first; p.Strict {
-		p.first += took
-		return n, max(at-now, 0)
-	}
-	return n, 0
+	return 0, false
 }

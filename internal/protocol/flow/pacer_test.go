@@ -8,44 +8,85 @@ import (
 	"mete/internal/protocol/step"
 )
 
-// One link sends pieces that do not yield, as fast as it is asked for them. Another always has pieces that do.
+type sender struct {
+	yields, waiting bool
+	turns           int
+}
+
+func (s *sender) Yields() bool { return s.yields }
+func (s *sender) Go()          { s.waiting, s.turns = false, s.turns+1 }
+
+func (s *sender) ask(p *Pacer, now time.Duration, bytes int) {
+	if s.waiting = true; p.Ask(now, bytes, s) {
+		s.Go()
+	}
+}
+
+// One link sends pieces that do not yield, as fast as it is asked for them. Twenty others always have pieces that do.
 func TestPiecesThatYieldGetWhatTheOthersLeave(t *testing.T) {
-	const rate, seconds, size = 10e6, 10, 10_000
+	const rate, seconds, size = 1e6, 20, 10_000
 	for _, c := range []struct {
 		name               string
 		strict             bool
 		asked, first, rest float64 // parts of the rate
 	}{
 		{"little is asked", false, 0.25, 0.25, 0.75},
-		{"all is asked", false, 1, 1, 0},
-		{"more is asked", false, 2, 2, 0},
-		{"more is asked of a strict pace", true, 2, 1, 0},
+		{"little is asked of a strict pace", true, 0.25, 0.25, 0.75},
+		{"all is asked", false, 1, 1, leastShare},
+		{"more is asked", false, 2, 2, leastShare},
+		{"more is asked of a strict pace", true, 2, 1 - leastShare, leastShare},
 	} {
-		p := Pacer{Pace: step.Pace{Rate: rate, Strict: c.strict}}
-		var due [2]time.Duration
-		var sent [2]float64
-		for min(due[0], due[1]) < seconds*time.Second {
-			link := 0
-			if due[1] < due[0] {
-				link = 1
+		p, first, rest := Pacer{Pace: step.Pace{Rate: rate, Strict: c.strict}}, sender{}, make([]sender, 20)
+		for now := time.Duration(0); now < seconds*time.Second; now += time.Millisecond {
+			if !first.waiting && float64(first.turns*size) <= c.asked*rate*now.Seconds() {
+				first.ask(&p, now, size)
 			}
-			n, wait := p.Book(due[link], size, link == 1, false)
-			if sent[link] += float64(n) / rate / seconds; link == 0 {
-				wait = max(wait, time.Duration(float64(n)/(c.asked*rate)*float64(time.Second)))
+			for n := range rest {
+				if rest[n].yields = true; !rest[n].waiting {
+					rest[n].ask(&p, now, size)
+				}
 			}
-			due[link] += wait
+			p.Release(now)
 		}
-		if math.Abs(sent[0]-c.first) > 0.02 || math.Abs(sent[1]-c.rest) > 0.02 || sent[1] == 0 {
-			t.Errorf("%s: they got %.3f and %.3f of the rate, want %.2f and %.2f", c.name, sent[0], sent[1], c.first, c.rest)
+		const turn = size / rate / seconds
+		for n, s := range rest {
+			if got := float64(len(rest)*s.turns) * turn; math.Abs(got-c.rest) > 0.02 || s.turns == 0 {
+				t.Errorf("%s: link %d got a twentieth of %.3f of the rate, want %.2f", c.name, n, got, c.rest)
+			}
+		}
+		if got := float64(first.turns) * turn; math.Abs(got-c.first) > 0.02 {
+			t.Errorf("%s: the first link got %.3f of the rate, want %.2f", c.name, got, c.first)
 		}
 	}
 }
 
-func TestARateThatIsFarTooLowHoldsNoLinkForLong(t *testing.T) {
-	p := Pacer{Pace: step.Pace{Rate: 1, Strict: true}}
-	for n := range 100 {
-		if _, wait := p.Book(0, 1<<20, n%2 == 0, true); wait > longestTurn {
-			t.Fatalf("a piece waits %v", wait)
-		}
+func TestALinkThatStopsYieldingGoesNext(t *testing.T) {
+	p, links := Pacer{Pace: step.Pace{Rate: 1e6, Strict: true}}, make([]sender, 10)
+	for n := range links {
+		links[n].yields = true
+		links[n].ask(&p, 0, 100_000)
+	}
+	after, _ := p.Release(0)
+	links[9].yields = false
+	for now := after; links[9].waiting; now += after {
+		after, _ = p.Release(now)
+	}
+	if links[3].turns > 0 {
+		t.Error("it waited behind the links that yield")
+	}
+}
+
+func TestARateThatIsFarTooLowHoldsNoLinkOnceItRises(t *testing.T) {
+	p, links := Pacer{Pace: step.Pace{Rate: 1, Strict: true}}, make([]sender, 100)
+	for n := range links {
+		links[n].yields = n%2 == 0
+		links[n].ask(&p, 0, 1<<20)
+	}
+	if after, again := p.Release(0); !again || after > longestTurn {
+		t.Fatalf("the next piece waits %v", after)
+	}
+	p.Rate = 0
+	if _, again := p.Release(0); again || links[98].turns+links[99].turns != 2 {
+		t.Error("some links still wait, with no limit")
 	}
 }

@@ -1,11 +1,16 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
-	leastQueue = 4 * time.Millisecond  // the shortest wait that is more than noise
-	fullQueue  = 9 * time.Millisecond  // the wait on the way in from which the downlink counts as full
-	shortQueue = 15 * time.Millisecond // the longest wait on the way out that costs the downlink nothing
+	leastQueue   = 4 * time.Millisecond  // the shortest wait that is more than noise
+	fullQueue    = 9 * time.Millisecond  // the wait on the way in from which the downlink counts as full
+	shortQueue   = 15 * time.Millisecond // the longest wait on the way out that costs the downlink nothing
+	chokingQueue = 80 * time.Millisecond // and one that is longer than even links cause
 
 	// Gap is the ratio from which one speed counts as higher than another.
 	Gap = 1.4
@@ -14,13 +19,15 @@ const (
 // queues is how long messages wait at this node's own interface. Such a queue delays every link, and a
 // neighbour's delays only one, so the least delay counts. One honest neighbour is then enough to deny a queue.
 type queues struct {
-	in, out time.Duration
-	ownOut  time.Duration // out, less what the neighbours say of their own queues in
+	in, out  time.Duration
+	ownOut   time.Duration // out, less what the neighbours say of their own queues in
+	shortest time.Duration // the least round trip of any near link so far
 }
 
 // A Need says what there is to gain by limiting a node's links.
 type Need struct {
 	Fetching bool // it still lacks pieces
+	Uneven   bool // speeds differ among its neighbours
 	Ranked   bool // some pieces are to be sent before others
 	Awaited  bool // other nodes wait for what it reads or sends
 	Reading  bool // its reads are behind
@@ -45,33 +52,36 @@ func tolerated(wait time.Duration, rate float64) time.Duration {
 func (c *Controller) QueueIn() time.Duration { return c.queues.in }
 
 func (c *Controller) measureQueues(paths []Path) {
-	q, shortest, heard := &c.queues, shortestTrip(paths), 0
-	q.in, q.out, q.ownOut = memory, memory, memory
+	q, near, unheard := &c.queues, 0, false
 	for _, p := range paths {
-		if c.liars && p.Dialed && p.RoundTrip == 0 && !p.Far { // liars can be the first to speak
-			q.out, q.ownOut = 0, 0
+		if p.recent() && !p.Far {
+			near, q.shortest = near+1, min(cmp.Or(q.shortest, memory), p.RoundTrip)
 		}
-		if p.RoundTrip == 0 || p.Age > 3*LongQueue/2 {
-			continue
-		}
-		var hidden time.Duration // a link that was made behind a queue takes that for distance
-		if !p.Far {
-			hidden = p.RoundTrip - shortest
-		}
-		heard++
-		q.in, q.out, q.ownOut = min(q.in, p.In+hidden), min(q.out, p.Out+hidden), min(q.ownOut, max(p.Out+hidden-p.TheirQueue*5/4, 0))
+		unheard = unheard || p.Dialed && p.RoundTrip == 0 && !p.Far
 	}
-	if heard < 2 {
+	var room [32]time.Duration
+	own := room[:0]
+	q.in, q.out = memory, memory
+	for _, p := range paths {
+		// A link that was made behind a queue takes that for distance. Only a near link shows by how much.
+		if hidden := p.RoundTrip - q.shortest; p.recent() && (!p.Far || near < 2) {
+			if p.Far {
+				hidden = 0
+			}
+			q.in, q.out, own = min(q.in, p.In+hidden), min(q.out, p.Out+hidden), append(own, max(p.Out+hidden-p.TheirQueue*5/4, 0))
+		}
+	}
+	switch slices.Sort(own); {
+	case len(own) < 2:
 		q.in, q.out, q.ownOut = 0, 0, 0
+	case !c.liars: // word of a long queue is itself delayed, so the least is out of date
+		q.ownOut = own[len(own)*3/10]
+	case unheard && near <= usualLinks/2: // liars can be the first to speak
+		q.out, q.ownOut = 0, 0
+	default:
+		q.ownOut = own[0]
 	}
 }
 
-func shortestTrip(paths []Path) time.Duration {
-	shortest := memory
-	for _, p := range paths {
-		if p.RoundTrip > 0 && !p.Far {
-			shortest = min(shortest, p.RoundTrip)
-		}
-	}
-	return shortest
-}
+// recent reports whether the delays of a link are known, and still count.
+func (p Path) recent() bool { return p.RoundTrip > 0 && p.Age <= 3*LongQueue/2 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"mete/internal/protocol/step"
@@ -14,6 +15,7 @@ type uplink struct {
 	lastChoked time.Duration
 	narrow     bool          // it has been choked at a rate well below the downlink's
 	strict     time.Duration // until then all pieces are paced, though it is not narrow
+	part       float64       // of its best rate, to which a narrow uplink is held
 	calm       time.Duration // for how long the pace has been in use, with no queue
 }
 
@@ -35,8 +37,10 @@ func (c *Controller) measureUplink(elapsed time.Duration) {
 	default:
 		c.Up.measure(c.now, elapsed, idleMemory)
 	}
-	full := u.choked >= 3*step.TickEvery && c.Up.Rate > 0.7*c.Up.Best
-	u.narrow = (u.narrow || full) && Gap*c.Up.Best < c.Down.Best && c.now-u.lastChoked < memory*3/4
+	full := u.choked >= 2*step.TickEvery && c.Up.Rate > 0.7*c.Up.Best
+	// A choked uplink hides how wide the downlink is. So a very long queue counts too, until the downlink has had time to show that.
+	hidden := !c.Full() && q.ownOut > tolerated(chokingQueue, c.Up.Best) || u.narrow && c.now-u.lastChoked < 3*LongQueue/2
+	u.narrow = (u.narrow || full) && (Gap*c.Up.Best < c.Down.Best || hidden) && c.now-u.lastChoked < memory*3/4
 }
 
 func (c *Controller) steerUplink(elapsed time.Duration, need Need) {
@@ -46,16 +50,28 @@ func (c *Controller) steerUplink(elapsed time.Duration, need Need) {
 	}
 	switch u.pace.Strict = need.Fetching && (u.narrow || c.now < u.strict); {
 	case u.pace.Strict && u.narrow: // it has little to give, and much to lose
-		c.probeUplink(elapsed, u.choked > 0, 0.4*max(min(c.Up.Best, c.Up.Rate), 0.7*c.Up.Best))
-		if u.calm < probeNarrow {
-			u.pace.Rate = min(u.pace.Rate, 0.8*c.Up.Best)
-		}
+		c.steerNarrow(elapsed)
 	case u.pace.Strict && u.choked > 0:
 		c.probeUplink(elapsed, true, 0.8*c.Up.Best)
 	case u.pace.Strict || need.Ranked:
 		c.probeUplink(elapsed, c.queues.out > tolerated(leastQueue, c.Uplink()), 0.92*max(c.Up.Best, c.Uplink()))
 	default:
 		u.pace.Rate = 0
+	}
+}
+
+// steerNarrow drains the queue while there is one. Otherwise it sets a part of the best rate, which falls with each queue and then creeps up.
+func (c *Controller) steerNarrow(elapsed time.Duration) {
+	u, most := &c.uplink, 0.85
+	if u.calm += elapsed; u.calm > probeNarrow {
+		most = 1.25
+	}
+	u.part = min(cmp.Or(u.part, 0.8)+0.05*elapsed.Seconds(), most)
+	if u.choked == elapsed {
+		u.part = max(0.9*u.part, 0.5)
+	}
+	if u.pace.Rate = u.part * c.Up.Best; u.choked > 0 {
+		u.pace.Rate, u.calm = 0.4*c.Up.Best, 0
 	}
 }
 
@@ -68,7 +84,7 @@ func (c *Controller) probeUplink(elapsed time.Duration, queued bool, floor float
 		u.pace.Rate, u.calm = max(u.pace.Rate, floor), u.calm/2
 	default:
 		u.calm += elapsed
-		u.pace.Rate *= 1 + (0.05+0.15*min(u.calm.Seconds(), 4))*elapsed.Seconds()
+		u.pace.Rate *= 1 + (0.05+0.05*min(u.calm.Seconds(), 4))*elapsed.Seconds()
 	}
 }
 

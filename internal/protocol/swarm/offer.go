@@ -88,7 +88,7 @@ func (s *Swarm) Changed(i int) bool {
 	s.offered.Put(i, relayed)
 	s.news = true
 	for _, l := range s.links {
-		if relayed && l.relays && !l.remote() && l.fresh.Has(i) { // by whichever way it came
+		if relayed && l.relays && l.fresh.Has(i) { // by whichever way it came
 			s.carry(l, i)
 		} else if relayed {
 			s.queueOffer(l, i)

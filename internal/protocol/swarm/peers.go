@@ -21,25 +21,28 @@ const (
 	// wantedEquals is how many of them should be no slower than it. Slower ones soon have nothing that it lacks.
 	wantedEquals = 4
 	maxExtra     = 12
+	// farCost is how many times faster a far carrier must be than a near one, since its pieces may have to cross back.
+	farCost = 1.5
 	// hearsayLasts is how long a speed that was heard of stands.
 	hearsayLasts = 2 * time.Second
 )
 
-// introductions names a few of the fastest near members to a neighbour, and one that is lame, unless all speeds here are alike.
+// introductions names a few of the fastest members to a neighbour, and one that is lame, unless all speeds here are alike.
 func (s *Swarm) introductions(to *link) (named []wire.Speed) {
 	if !s.speeds.uneven {
 		return nil
 	}
+	nameable := func(l *link) bool { return !l.open && (!l.remote() || s.looksAbroad()) && l.peer != to.peer }
 	best, least := 0.0, s.flow.Uplink()
 	for _, l := range s.links {
-		if !l.open && !l.remote() && l.peer != to.peer && l.up > 0 {
+		if nameable(l) && l.up > 0 {
 			best, least = max(best, min(l.up, l.down)), min(least, l.up)
 		}
 	}
 	for n := range s.links {
 		l := s.links[(n+s.ticks)%len(s.links)]
 		speed := min(l.up, l.down)
-		if !l.open && !l.remote() && l.peer != to.peer && slower(least, speed) && !slower(speed, best) && len(named) < wire.MaxFaster {
+		if nameable(l) && slower(least, speed) && !slower(speed, best) && len(named) < wire.MaxFaster {
 			named = append(named, wire.Speed{Peer: l.peer, Rate: int64(speed)})
 		}
 	}
@@ -85,13 +88,43 @@ func (s *Swarm) lame(peer int) bool {
 	return c.limited && s.now-c.speedAt < 2*hearsayLasts && times*c.speed < s.speeds.top
 }
 
+// A circle sums up the neighbours that are near, or those that are far.
+type circle struct {
+	supply  float64 // how many times over their uplinks cover this member's downlink
+	fastest float64
+	equals  int // that are no slower than this member
+}
+
+func (c *circle) add(own, up, down float64) {
+	if c.supply, c.fastest = c.supply+min(up/own, 1), max(c.fastest, min(up, down)); !slower(up, own) {
+		c.equals++
+	}
+}
+
+// circles takes a near neighbour that has not found its limit to be as fast as this member.
+func (s *Swarm) circles(own float64) (near, far circle) {
+	near.fastest = own
+	for _, l := range s.links {
+		up := cmp.Or(l.up, s.contacts[l.peer].speed, own)
+		switch {
+		case l.remote() && l.up > 0:
+			far.add(own, l.up, l.down)
+		case l.remote() || !l.dialed && s.contacts[l.peer].out != nil:
+		case l.briefed && !l.limited():
+			near.add(own, max(up, own), cmp.Or(l.down, max(up, own)))
+		default:
+			near.add(own, up, cmp.Or(l.down, up))
+		}
+	}
+	return near, far
+}
+
 // tendExtras keeps the links that were made for speed for as long as they serve that end, and makes more if there is need.
 func (s *Swarm) tendExtras() {
-	own := s.flow.Down.Best
+	own, extras := s.flow.Down.Best, 0
 	if s.view.Complete() || own == 0 {
 		return
 	}
-	supply, fastest, extras, equals := 0.0, own, 0, 0
 	for _, l := range s.links {
 		if c := &s.contacts[l.peer]; l.dialed && s.now < c.extra {
 			extras++
@@ -99,17 +132,9 @@ func (s *Swarm) tendExtras() {
 				c.extra = max(c.extra, s.now+lease/2)
 			}
 		}
-		if !l.remote() && (l.dialed || s.contacts[l.peer].out == nil) {
-			up := cmp.Or(l.up, s.contacts[l.peer].speed, own)
-			if l.briefed && !l.limited() {
-				up = max(up, own)
-			}
-			if !slower(up, own) {
-				equals++
-			}
-			supply, fastest = supply+min(up/own, 1), max(fastest, min(up, cmp.Or(l.down, up)))
-		}
 	}
+	near, far := s.circles(own)
+	s.speeds.lonely = s.speeds.uneven && near.equals < wantedEquals && !slower(own, s.speeds.top) && s.looksAbroad()
 	wanted, ending := 0.0, s.Furthest()*8 > s.view.Pieces()*7
 	if s.trailsBy() > farBehind.Seconds() && !s.flow.Full() && s.flow.QueueIn() < flow.Bloated/4 {
 		wanted = usualLinks
@@ -119,27 +144,40 @@ func (s *Swarm) tendExtras() {
 		wanted = wantedSupply
 	}
 	s.heardOf = slices.DeleteFunc(s.heardOf, func(peer int) bool { return s.now-s.contacts[peer].speedAt > hearsayLasts })
-	for dials := 0; extras+s.dials < maxExtra && dials < 2; dials++ {
-		peer, speed := s.bestStranger()
+	add := func(peer int, needed bool) bool {
+		if needed = needed && peer >= 0 && extras+s.dials < maxExtra && s.dial(peer); needed {
+			s.contacts[peer].extra = s.now + lease
+		}
+		return needed
+	}
+	if s.looksAbroad() {
+		peer, speed := s.bestStranger(true)
+		add(peer, s.speeds.lonely && !slower(speed, own) && near.equals+far.equals < wantedEquals || s.flow.Full() && slower(max(farCost*near.fastest, far.fastest), speed))
+	}
+	for range 2 {
+		peer, speed := s.bestStranger(false)
 		equal := speed > 0 && !slower(speed, own)
-		needed := supply < wanted-0.5 || wanted > 0 && equal && equals < wantedEquals || s.flow.Full() && slower(fastest, speed)
-		if peer < 0 || !needed || !s.dial(peer) {
+		if !add(peer, near.supply < wanted-0.5 || wanted > 0 && equal && near.equals < wantedEquals || s.flow.Full() && slower(near.fastest, speed)) {
 			return
 		}
-		if s.contacts[peer].extra = s.now + lease; equal {
-			equals++
-		}
-		supply, fastest = supply+min(cmp.Or(speed, own)/own, 1), max(fastest, speed)
+		near.add(own, cmp.Or(speed, own), speed)
 	}
 }
 
-// bestStranger returns a member of this site with which there is no link, or -1. It is one of the fastest that were heard of, and as near as may be.
-func (s *Swarm) bestStranger() (best int, speed float64) {
+// looksAbroad reports whether this member's site is so small that it may have too few fast members to supply each other.
+func (s *Swarm) looksAbroad() bool { return !s.OneSite() && !s.regional && len(s.site) <= 2*maxInbound }
+
+// roams reports whether a far neighbour is asked for all that no near one offers, and not only for its exports.
+// Only the few fastest members of a site do that, so at worst each of them brings in a copy.
+func (s *Swarm) roams(l *link) bool { return s.speeds.lonely && l.remote() && !l.open && l.briefed }
+
+// bestStranger returns a member of this site, or of another, with which there is no link, or -1. It is one of the fastest that were heard of, and as near as may be.
+func (s *Swarm) bestStranger(far bool) (best int, speed float64) {
 	best = -1
 	eligible := func(peer int) bool {
 		c := &s.contacts[peer]
 		return c.in == nil && c.out == nil && !c.dialing && s.now >= c.shunned && s.now >= c.extra &&
-			s.distanceTo(peer) <= place.SameSite && !s.unwelcome(peer) && !s.avoids(peer) && !s.advice.Suspect(peer) && s.promising(peer)
+			(s.distanceTo(peer) > place.SameSite) == far && !s.unwelcome(peer) && !s.avoids(peer) && !s.advice.Suspect(peer) && s.promising(peer)
 	}
 	for _, peer := range s.shuffled(s.heardOf) {
 		rate := s.contacts[peer].speed
@@ -147,7 +185,7 @@ func (s *Swarm) bestStranger() (best int, speed float64) {
 			best, speed = peer, rate
 		}
 	}
-	for tries := 0; best < 0 && tries < 4*maxExtra; tries++ {
+	for tries := 0; !far && best < 0 && tries < 4*maxExtra; tries++ {
 		if peer := s.site[s.rand.IntN(len(s.site))]; eligible(peer) && s.distanceTo(peer) == place.SameRack {
 			best = peer
 		}
@@ -158,6 +196,10 @@ func (s *Swarm) bestStranger() (best int, speed float64) {
 // preferFaster moves a member to the front of an export ring, if it was heard to be clearly faster than the importer.
 func (s *Swarm) preferFaster(r ring, l *link) {
 	best, speed, equals := -1, min(l.up, l.down), 0
+	// The larger the fleet, the less each member imports. A move would then gain nothing, and hundreds could follow one false reading.
+	if speed*float64(len(s.site)) >= 20*s.speeds.top {
+		return
+	}
 	better := func(c *contact) bool { // one that has not found its limit may only be held back by this importer
 		return slower(min(l.up, l.down), c.speed) || !c.limited && c.speed > 1.1*min(l.up, l.down)
 	}

@@ -47,7 +47,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 	}
 	wanted, pullable, urgent := s.view.Wanted(), s.advice.Pullable(), s.advice.Urgent()
 	start := s.rand.IntN(to - from + 1)
-	abreast := s.Abreast()
+	abreast, roams := s.Abreast(), s.roams(l)
 	if abreast {
 		start = 0
 	}
@@ -71,8 +71,8 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		if l.dependent && s.view.Attested() {
 			offered &= s.open.claimed[w]
 		}
-		if l.remote() {
-			offered &= l.fresh[w] | urgent[w] | spare | s.pulls.overdue[w] | s.pulls.broken[w]
+		if l.remote() && !roams {
+			offered &= l.fresh[w] | spare | urgent[w] | s.pulls.overdue[w] | s.pulls.broken[w]
 		} else if compared >= max(raritySample, count) {
 			offered &= l.fresh[w] | urgent[w]
 		}
@@ -84,11 +84,11 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 			once, twice = once|have[w], twice|once&have[w]
 		}
 		broken := offered & s.pulls.broken[w]
-		switch l.distance { // near beats far
-		case place.SameZone, place.SameSite:
+		if l.distance > place.SameRack { // near beats far
 			offered &^= once
-		case place.OtherSite, place.OtherRegion:
-			offered &= (l.fresh[w] | spare | s.pulls.overdue[w] | urgent[w]) &^ once
+		}
+		if l.remote() && !roams {
+			offered &= l.fresh[w] | spare | s.pulls.overdue[w] | urgent[w]
 		}
 		if l.finished {
 			offered |= broken

@@ -58,7 +58,7 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 		s.noteWarm(l, r)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
-			if i := r.From; l.relays && !l.remote() && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
+			if i := r.From; l.relays && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
 				s.carry(l, i)
 			}
 		} else {
@@ -118,6 +118,9 @@ func (s *Swarm) pull(l *link) {
 	if s.view.Complete() || l.closed || s.muted(l) || s.shuns(l) || f.doubted() {
 		f.dry = true
 		return
+	}
+	if s.roams(l) {
+		s.widen(l)
 	}
 	window := s.flow.Window(s.path(l), s.pulls.urgency, len(s.links))
 	if s.relay.on && s.advice.Awaiting() && s.view.Writing() > diskQueue && !l.remote() { // the disk is left to the reads

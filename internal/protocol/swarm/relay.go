@@ -9,7 +9,7 @@ import (
 )
 
 // A member with a slow uplink cannot afford to send what it read to several neighbours and to every region. It offers
-// each such piece as fresh to one faster neighbour only, its carrier, which exports it as if it had read it.
+// each such piece as fresh to one faster neighbour only, in any region: its carrier, which exports it as if it had read it.
 // Its plain offers stand, so a piece that a carrier loses is still to be had.
 
 // relay is the pieces that this member has yet to get out.
@@ -23,7 +23,15 @@ type relay struct {
 
 // carrier reports whether a neighbour would pass a piece on sooner than this member can. A follower exports nothing.
 func (s *Swarm) carrier(l *link) bool {
-	return l.briefed && !l.dependent && !l.remote() && !l.thin && !l.finished && slower(s.sendRate(), l.up) && !s.muted(l)
+	return l.briefed && !l.dependent && (!l.remote() || !l.open && !s.regional) && !l.thin && !l.finished && slower(s.sendRate(), l.up) && !s.muted(l)
+}
+
+// carries ranks the carriers.
+func (l *link) carries() float64 {
+	if l.remote() {
+		return l.up / farCost
+	}
+	return l.up
 }
 
 // sendRate is the bytes a second that this member can pass on. A disk that holds up its own copy holds up those too.
@@ -60,7 +68,7 @@ func (s *Swarm) tendRelay(elapsed time.Duration) {
 	s.setRelay(!s.view.Follows() && (s.flow.Full() || s.flow.Narrow() || u.writing > diskQueue) && slices.ContainsFunc(s.links, s.carrier))
 	s.entrust()
 	strain := s.timeToSend().Seconds() / s.horizon().Seconds()
-	thin := r.on && (s.backlog() > 1 && strain > 0.5 || r.thin && strain > 0.3 || u.writing > diskQueue && !s.view.Complete())
+	thin := r.on && (s.backlog() > 1 && strain > 0.6 || r.thin && strain > 0.35 || u.writing > diskQueue && !s.view.Complete())
 	if thin != r.thin {
 		r.thin = thin
 		s.beatAll()
@@ -104,7 +112,7 @@ func (s *Swarm) entrust() {
 	}
 	for _, l := range s.links {
 		if s.carrier(l) {
-			best = max(best, l.up)
+			best = max(best, l.carries())
 		}
 	}
 	for _, l := range s.links {
@@ -113,10 +121,10 @@ func (s *Swarm) entrust() {
 		if !s.carrier(l) || len(o.entrusted) > 0 && l.takes == 0 && s.now-o.carried > s.Allowing(sluggish) {
 			s.takeBack(l)
 			continue
-		} else if slower(l.up, best) {
+		} else if slower(l.carries(), best) {
 			continue
 		}
-		few := 2 + int(s.sendRate()*(l.echo+briskBeat/4).Seconds())/s.job.Layout.PieceSize()
+		few := 3 + int(s.sendRate()*(2*l.echo+briskBeat/2).Seconds())/s.job.Layout.PieceSize()
 		for n := len(r.unsent); n > 0 && len(o.entrusted) < few; n-- {
 			i := r.unsent[0]
 			if r.unsent = r.unsent[1:]; !s.offered.Has(i) {

@@ -13,7 +13,7 @@ import (
 // delay costs it. Each heartbeat says what its sender's links carry, and three rules follow from that:
 //
 //   - a node keeps links to others that can fill its downlink (peers.go);
-//   - it serves faster neighbours before slower ones (serve.go);
+//   - it serves faster neighbours before slower ones, until all are equally late (serve.go);
 //   - it gets its reads out before the fastest node needs them (relay.go), or has others read them (delegate.go).
 //
 // Where all speeds are alike, none of the three does anything.
@@ -24,13 +24,15 @@ const (
 	// briskRate is the traffic, in bytes a second, beside which so many heartbeats cost little.
 	briskRate = 100e3
 	// spreadPart is the part of the fastest node's job that is left for the last reads to spread.
-	spreadPart = 0.2
+	spreadPart = 0.3
 )
 
 // speeds is what a node's neighbours have said of their links, summed up at each tick.
 type speeds struct {
 	top      float64     // the fastest downlink among this node and the neighbours that still fetch
 	asking   float64     // the fastest among the neighbours that are asking for pieces
+	latest   float64     // and the greatest lateness among them
+	lonely   bool        // it is among the fastest, and its small site has few equals; see roams
 	uneven   bool        // some neighbour that still fetches is faster or slower, or this node's uplink is narrow
 	feeding  bool        // it is a member at work, and followers are asking it for pieces
 	noted    step.Speeds // for the next job
@@ -41,6 +43,7 @@ type speeds struct {
 // A speedEnd is what one neighbour has said; see wire.Heartbeat. Rates are in bytes a second, and 0 if unknown.
 type speedEnd struct {
 	down, up     float64
+	late         float64 // see lateness
 	queue        time.Duration
 	due          time.Duration
 	full, relays bool
@@ -66,7 +69,7 @@ func (s *Swarm) Arrived(chunks int64) {
 // measureSpeeds is called at each tick.
 func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	v, own := &s.speeds, s.flow.Down.Best
-	v.top, v.asking, v.uneven = 0, 0, s.flow.Narrow() && !s.view.Complete()
+	v.top, v.asking, v.latest, v.uneven = 0, 0, 0, s.flow.Narrow() && !s.view.Complete()
 	if !s.view.Complete() {
 		v.top = own
 	}
@@ -78,7 +81,7 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 			s.flow.Up.Passed(int(l.takes * elapsed.Seconds()))
 		}
 		if s.asks(l) {
-			v.asking = max(v.asking, l.down)
+			v.asking, v.latest = max(v.asking, l.down), max(v.latest, l.late)
 		}
 	}
 	ranked := slices.ContainsFunc(s.links, func(l *link) bool { return s.asks(l) && s.outranked(l) })
@@ -89,7 +92,7 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	slow = slow || v.uneven && s.flow.Full() && slices.ContainsFunc(s.links, func(l *link) bool {
 		return !l.remote() && !l.full && s.asks(l) && 2*l.down > own && -l.stream.lead > s.view.Pieces()/32
 	})
-	s.flow.Steer(elapsed, s.paths(), flow.Need{Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
+	s.flow.Steer(elapsed, s.paths(), flow.Need{Uneven: v.uneven, Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
 		s.out.Emit(pace)
@@ -115,8 +118,18 @@ func (s *Swarm) asks(l *link) bool {
 	return !l.finished && l.stream.served > 0 && (s.now-l.stream.served < settleIn || l.takes > 0)
 }
 
-// outranked reports whether a faster neighbour than this one is asking for pieces.
-func (s *Swarm) outranked(l *link) bool { return l.full && slower(l.down, s.speeds.asking) }
+// lateness is the part of this node's floor for which its downlink has stood idle. No later speed can make that up.
+func (s *Swarm) lateness() float64 {
+	p := s.view.Progress()
+	came := float64(p.FromPeers + p.FromVault)
+	return min(max(s.now.Seconds()*s.flow.Down.Best-came, 0)/max(came+float64(s.job.Layout.Bytes()-p.HeldBytes), 1), 10)
+}
+
+// outranked reports whether a neighbour is to wait for faster ones. It waits only until it is about as late as the latest.
+func (s *Swarm) outranked(l *link) bool {
+	const margin = 0.02
+	return l.full && slower(l.down, s.speeds.asking) && l.late+margin < s.speeds.latest
+}
 
 // weak reports whether a neighbour can give this node only a small part of what it could take.
 func (s *Swarm) weak(l *link) bool { return l.limited() && slower(l.up, s.flow.Down.Best) }
@@ -144,7 +157,7 @@ func (s *Swarm) tellSpeeds(l *link, m *wire.Speeds) {
 	l.told = s.flow.Down.Best
 	m.Down, m.Up, m.Queue = int64(s.flow.Down.Best), int64(s.flow.Uplink()), int(min(s.flow.QueueIn(), time.Second).Microseconds())
 	m.Got, m.Full, m.Relays, m.Due = l.came, s.flow.Full(), s.relay.on, int(s.price().Milliseconds())
-	if !l.open {
+	if m.Late = int(1000 * s.lateness()); !l.open {
 		m.Faster = s.introductions(l)
 	}
 }
@@ -157,7 +170,7 @@ func (s *Swarm) hearSpeeds(l *link, m *wire.Speeds, clock time.Duration) bool {
 	if l.beatAt = s.now; !s.heeds(l) {
 		return true
 	}
-	l.down, l.up, l.full, l.relays = float64(m.Down), float64(m.Up), m.Full, m.Relays
+	l.down, l.up, l.late, l.full, l.relays = float64(m.Down), float64(m.Up), float64(m.Late)/1000, m.Full, m.Relays
 	l.queue, l.due = time.Duration(m.Queue)*time.Microsecond, time.Duration(m.Due)*time.Millisecond
 	if c := &s.contacts[l.peer]; s.job.Declaration.Byzantine && (c.given == 0 && c.out == nil || c.owed > 0 || s.muted(l)) {
 		// A liar can claim any speed, so only a neighbour that has kept its offers, and did not just call in, is taken to be faster than this node.
