@@ -52,7 +52,7 @@ type turn struct {
 
 func (t *turn) Yields() bool { return t.yields && t.link.pressing.Load() == 0 }
 
-func (t *turn) Go() {
+func (t *turn) Proceed() {
 	t.waiting = false
 	signal(t.wake)
 }

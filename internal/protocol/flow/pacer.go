@@ -22,8 +22,8 @@ type Pacer struct {
 type Sender interface {
 	// Yields reports whether all its pieces are to wait for those of other links. That may change while it waits.
 	Yields() bool
-	// Go tells it that its turn has come.
-	Go()
+	// Proceed tells it that its turn has come.
+	Proceed()
 }
 
 type turn struct {
@@ -54,33 +54,31 @@ func (p *Pacer) Slice(n int, s Sender) int {
 
 func (p *Pacer) holds(s Sender) bool { return p.Rate > 0 && (p.Strict || s.Yields()) }
 
-// Ask reports whether a link may send some bytes now. If not, a later call to Release lets it Go.
+// Ask reports whether a link may send some bytes now. If not, a later call to Release lets it proceed.
 func (p *Pacer) Ask(now time.Duration, bytes int, s Sender) bool {
 	if p.holds(s) && (len(p.waiting) > 0 || p.free > now) {
 		p.waiting = append(p.waiting, turn{s, bytes})
 		return false
 	}
-	p.charge(now, bytes)
+	p.charge(now, turn{s, bytes})
 	return true
 }
 
-// charge returns how long the bytes take.
-func (p *Pacer) charge(now time.Duration, bytes int) time.Duration {
+func (p *Pacer) charge(now time.Duration, t turn) {
 	if p.Rate == 0 {
-		return 0
+		return
 	}
-	took := time.Duration(min(float64(bytes)/p.Rate, longestTurn.Seconds()) * float64(time.Second))
-	p.free = min(max(p.free, now-catchUp), now+longestDebt) + took
-	return took
+	took := time.Duration(min(float64(t.bytes)/p.Rate, longestTurn.Seconds()) * float64(time.Second))
+	if p.free = min(max(p.free, now-catchUp), now+longestDebt) + took; t.Yields() {
+		p.overdue = now + min(time.Duration(float64(took)/leastShare), longestTurn)
+	}
 }
 
-// Release lets the links Go whose turns have come. If others still wait, it says after how long to call it again.
+// Release lets the links proceed whose turns have come. If others still wait, it says after how long to call it again.
 func (p *Pacer) Release(now time.Duration) (after time.Duration, again bool) {
 	for len(p.waiting) > 0 {
 		next := slices.IndexFunc(p.waiting, func(t turn) bool { return !t.Yields() })
-		oldest := slices.IndexFunc(p.waiting, turn.Yields)
-		yields := next < 0 || oldest >= 0 && now >= p.overdue
-		if yields {
+		if oldest := slices.IndexFunc(p.waiting, turn.Yields); next < 0 || oldest >= 0 && now >= p.overdue {
 			next = max(oldest, 0)
 		}
 		t, at := p.waiting[next], p.free
@@ -91,10 +89,8 @@ func (p *Pacer) Release(now time.Duration) (after time.Duration, again bool) {
 			return at - now, true
 		}
 		p.waiting = slices.Delete(p.waiting, next, next+1)
-		if took := p.charge(now, t.bytes); yields {
-			p.overdue = now + min(time.Duration(float64(took)/leastShare), longestTurn)
-		}
-		t.Go()
+		p.charge(now, t)
+		t.Proceed()
 	}
 	return 0, false
 }

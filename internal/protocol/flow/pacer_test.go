@@ -14,11 +14,11 @@ type sender struct {
 }
 
 func (s *sender) Yields() bool { return s.yields }
-func (s *sender) Go()          { s.waiting, s.turns = false, s.turns+1 }
+func (s *sender) Proceed()     { s.waiting, s.turns = false, s.turns+1 }
 
 func (s *sender) ask(p *Pacer, now time.Duration, bytes int) {
 	if s.waiting = true; p.Ask(now, bytes, s) {
-		s.Go()
+		s.Proceed()
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"mete/internal/protocol/step"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 type queues struct {
 	in, out  time.Duration
 	ownOut   time.Duration // out, less what the neighbours say of their own queues in
+	jitter   time.Duration // by how much the ticks have lately been late
 	shortest time.Duration // the least round trip of any near link so far
 }
 
@@ -36,6 +39,7 @@ type Need struct {
 // Steer measures both directions of the link, and sets their limits.
 func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	c.measureQueues(paths)
+	c.queues.discount(elapsed)
 	if c.measureUplink(elapsed); need.Fetching {
 		c.measureIntake(elapsed)
 	}
@@ -71,16 +75,25 @@ func (c *Controller) measureQueues(paths []Path) {
 			q.in, q.out, own = min(q.in, p.In+hidden), min(q.out, p.Out+hidden), append(own, max(p.Out+hidden-p.TheirQueue*5/4, 0))
 		}
 	}
-	switch slices.Sort(own); {
-	case len(own) < 2:
+	if len(own) < 2 {
 		q.in, q.out, q.ownOut = 0, 0, 0
-	case !c.liars: // word of a long queue is itself delayed, so the least is out of date
-		q.ownOut = own[len(own)*3/10]
-	case unheard && near <= usualLinks/2: // liars can be the first to speak
-		q.out, q.ownOut = 0, 0
-	default:
-		q.ownOut = own[0]
+		return
 	}
+	slices.Sort(own)
+	low := len(own) * 3 / 10 // word of a long queue out is itself delayed, so the least is out of date
+	if c.liars {
+		low = 0
+	}
+	if q.ownOut = own[low]; c.liars && unheard && near <= usualLinks/2 { // liars can be the first to speak
+		q.out, q.ownOut = 0, 0
+	}
+}
+
+// discount takes off the queues what waiting for a processor could explain. Such waits also make the ticks late.
+func (q *queues) discount(elapsed time.Duration) {
+	q.jitter += (min(max(elapsed-step.TickEvery, 0), LongQueue) - q.jitter) / 4
+	j := 2 * q.jitter
+	q.in, q.out, q.ownOut = max(q.in-j, 0), max(q.out-j, 0), max(q.ownOut-j, 0)
 }
 
 // recent reports whether the delays of a link are known, and still count.

@@ -172,8 +172,8 @@ func (s *Swarm) hearSpeeds(l *link, m *wire.Speeds, clock time.Duration) bool {
 	}
 	l.down, l.up, l.late, l.full, l.relays = float64(m.Down), float64(m.Up), float64(m.Late)/1000, m.Full, m.Relays
 	l.queue, l.due = time.Duration(m.Queue)*time.Microsecond, time.Duration(m.Due)*time.Millisecond
-	if c := &s.contacts[l.peer]; s.job.Declaration.Byzantine && (c.given == 0 && c.out == nil || c.owed > 0 || s.muted(l)) {
-		// A liar can claim any speed, so only a neighbour that has kept its offers, and did not just call in, is taken to be faster than this node.
+	if c := &s.contacts[l.peer]; s.job.Declaration.Byzantine && (c.given == 0 || c.owed > 0 || s.muted(l)) {
+		// A liar can claim any speed, so only a neighbour that has delivered, and kept its offers, is taken to be faster than this node.
 		l.down, l.up = min(l.down, s.flow.Down.Best), min(l.up, s.flow.Down.Best)
 	}
 	return s.hearIntroductions(l, m.Faster)
