@@ -193,19 +193,17 @@ func (s *Swarm) bestStranger(far bool) (best int, speed float64) {
 	return best, speed
 }
 
-// preferFaster moves a member to the front of an export ring, if it was heard to be clearly faster than the importer.
+// preferFaster moves a member to the front of an export ring, if it was heard to be over twice as fast as the importer.
+// Bursts can make an equal look nearly as fast as that.
 func (s *Swarm) preferFaster(r ring, l *link) {
 	best, speed, equals := -1, min(l.up, l.down), 0
 	// The larger the fleet, the less each member imports. A move would then gain nothing, and hundreds could follow one false reading.
 	if speed*float64(len(s.site)) >= 20*s.speeds.top {
 		return
 	}
-	better := func(c *contact) bool { // one that has not found its limit may only be held back by this importer
-		return slower(min(l.up, l.down), c.speed) || !c.limited && c.speed > 1.1*min(l.up, l.down)
-	}
 	for at, peer := range r.peers {
 		c := &s.contacts[peer]
-		if s.now-c.speedAt > hearsayLasts || !better(c) || s.now < c.shunned || s.unwelcome(peer) || s.advice.Suspect(peer) {
+		if s.now-c.speedAt > hearsayLasts || c.speed <= 2*min(l.up, l.down) || s.now < c.shunned || s.unwelcome(peer) || s.advice.Suspect(peer) {
 			continue
 		}
 		if slower(speed, c.speed) {
