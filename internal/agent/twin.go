@@ -15,6 +15,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/replica"
+	"mete/internal/disk"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -144,7 +145,7 @@ func (s *versions) notePatched(v version, names []string) {
 }
 
 // worthCopying says which files a twin needs its own copy of, on a disk without clones. Where versions may share files by links,
-// that is each large one which is likely to be patched: the last release has changed it, or it is most of the agent's first.
+// that is each large one which is likely to be patched: the last release has changed it, or has brought it and it is an eighth of the data.
 func (a *agent) worthCopying(v version, root string) func(name string, size int64) bool {
 	if !a.mayLink(v, version{}) {
 		return func(string, int64) bool { return true }
@@ -152,13 +153,17 @@ func (a *agent) worthCopying(v version, root string) func(name string, size int6
 	patched, _ := patchedNote.Read(root)
 	slices.Sort(patched)
 	var total atomic.Int64
-	outline, err := depot.ReadOutline(root)
-	first := err == nil && a.versions.uses([]version{v})[v].Turn == 1
-	if first {
+	if outline, err := depot.ReadOutline(root); err == nil {
 		outline.MayList(func(f dataset.File) bool { return total.Add(f.Size) < 0 })
+	}
+	all, _ := a.versions.list()
+	first := a.versions.uses([]version{v})[v].Turn == 1
+	isNew := func(name string) bool {
+		info, _ := disk.OS.Stat(disk.Join(root, name))
+		return first || len(all) > 1 && info.Links == 1
 	}
 	return func(name string, size int64) bool {
 		_, found := slices.BinarySearch(patched, name)
-		return size >= leastPatched && (found || first && 2*size > total.Load())
+		return size >= leastPatched && (found || 8*size > total.Load() && isNew(name))
 	}
 }
