@@ -14,8 +14,8 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/depot"
-	"mete/internal/replica"
 	"mete/internal/disk"
+	"mete/internal/replica"
 	"mete/internal/state"
 	"mete/internal/store"
 )
