@@ -106,3 +106,6 @@ mete is 42916461 with pieces of 480 kB, and each row ran once. All 192 copies we
 - **The guess about the full uplink was wrong.** With room left on their uplinks, the slower nodes still received 44 of their 56 MB/s. They are short of supply, since faster neighbours are served first and nearly all uplinks are full.
 - **The read-back starts too late on every disk.** It tries a thirty-second of the copy to learn the disk's speed. A throttled disk that has been idle lets a burst through, so the try overstates the speed two to four times.
   Fast nodes began 2 to 3 s before their downloads ended, and needed 9 s.
+
+The same 48 machines are then asked whether the mended read-back and the mended changed night hold on capped disks, before a large fleet is borrowed again.
+With 4ec1aaf5 a first night took 1.38 floors at the median, and the read-back ended 0.2 s after the download on all but the slow disks. Changed nights took 1.64 with no twin, and 1.11 with one. All 144 copies were exact.
