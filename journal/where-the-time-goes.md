@@ -109,3 +109,7 @@ mete is 42916461 with pieces of 480 kB, and each row ran once. All 192 copies we
 
 The same 48 machines are then asked whether the mended read-back and the mended changed night hold on capped disks, before a large fleet is borrowed again.
 With 4ec1aaf5 a first night took 1.38 floors at the median, and the read-back ended 0.2 s after the download on all but the slow disks. Changed nights took 1.64 with no twin, and 1.11 with one. All 144 copies were exact.
+
+## The third question
+
+Does all that hold on the large fleet, and how do a45b5564 and libtorrent fare on the same machines? Do the slow disks gain if they stop serving while their read-back is late?
