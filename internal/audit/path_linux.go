@@ -27,8 +27,15 @@ type meteredFolder struct {
 	fd     int      // of the fanotify group
 	events *os.File // the same
 	files  sync.Map // by inode
+	ends   sync.Map // has a readEnd for each read that stopped inside a chunk, until the rest of that chunk is read
 	ctx    context.Context
 	stop   context.CancelFunc
+}
+
+type readEnd struct {
+	pid    int32
+	inode  uint64
+	offset int
 }
 
 func meterFolder(v *Vault, path string) (*meteredFolder, error) {
@@ -98,6 +105,7 @@ func (m *meteredFolder) listen() {
 }
 
 // allow meters a read, which gives all its chunks or none. A process with no name reads freely.
+// A chunk counts once if one process reads it in two parts that do not overlap, as it would from one answer of a web server.
 func (m *meteredFolder) allow(r heldRead, asked time.Duration) bool {
 	var info unix.Stat_t
 	unix.Fstat(int(r.Fd), &info)
@@ -107,7 +115,11 @@ func (m *meteredFolder) allow(r heldRead, asked time.Duration) bool {
 		return true
 	}
 	var chunks []int
-	for from := int(r.Offset) / size * size; from < min(int(r.Offset+r.Count), len(f.bytes)); from += size {
+	from, end := int(r.Offset)/size*size, min(int(r.Offset+r.Count), len(f.bytes))
+	if _, goesOn := m.ends.LoadAndDelete(readEnd{r.Pid, info.Ino, int(r.Offset)}); goesOn {
+		from += size
+	}
+	for ; from < end; from += size {
 		chunks = append(chunks, f.firstChunk+from/size)
 		if _, barred := m.vault.admit(reader); barred || !m.vault.await(m.ctx, reader, m.data, f.firstChunk+from/size) {
 			return false
@@ -115,6 +127,9 @@ func (m *meteredFolder) allow(r heldRead, asked time.Duration) bool {
 	}
 	if readerOf(r.Pid) == "" { // it was killed meanwhile
 		return false
+	}
+	if end%size != 0 {
+		m.ends.Store(readEnd{r.Pid, info.Ino, end}, true)
 	}
 	for _, chunk := range chunks {
 		m.vault.noteServed(m.data, Entry{Peer: reader, Kind: Served, N: chunk, Asked: asked})
