@@ -72,6 +72,8 @@ Under a load of about 500, a lone peer in `TestNoBadBlockInAFinishedCopysStateCo
 1.12 times its forecast of requests. Repeats are the likely cause, though that was not shown. A peer that reads everything now makes none, since they took it past its ceiling.
 No peer makes any for ten seconds after its own timer has been late. The figures above were taken before those two rules.
 
+Both faults were later traced and mended, and the rule for late timers was dropped. See [paying-twice](paying-twice.md).
+
 ## The rules as first built
 
 ### Slow requests

@@ -1,0 +1,65 @@
+# When a chunk may be paid for twice
+
+## The problem
+
+A healthy, even fleet paid for some chunks twice when its machine was starved, and moved reads between equal members. Release a45b5564 did neither.
+
+- `TestPlanIsBorneOut` read 4,234 chunks of 4,000 under the race detector on a loaded machine.
+- Three peers on disks of 125 MB/s paid 3 to 14% too much.
+- In `line-rate` the worst peer read up to 13,464 chunks, where an even part is 10,500.
+
+Two guards had been added without tracing a cause. One stopped repeats after a late timer, and one stopped delegation among busy disks.
+
+## The paths
+
+A build that logged every read, repeat, hand-over and suspicion showed five.
+
+| Path | How it was shown | Cause |
+|---|---|---|
+| Repeats | The test's own process, which holds the vault, ran at nice 12 beside four busy loops, and the peers at nice 1. One run made 111 repeats and failed | A starved vault answers unevenly, so many requests are eight times slower than the last. The peers' timers were on time, so the guard saw nothing |
+| Hand-overs among equals | Slow disks, with the guard off: 306 of 522 pieces changed hands, and 51 were read twice | The deadline came from the link's best rate, which no member could keep. All were late, and whoever stalled last handed reads to whoever had stalled before |
+| Taking a batch back | The same, once hand-overs needed evidence: 41 pieces were read twice in one run of three | A timer took back batches from a helper that was stalled, and that then read them too |
+| A lost answer | A member with a link twenty times slower: 16 pieces | The link closed while the helper's acceptance was queued, and the member took the batch back at once |
+| A restart for late digests | `TestDigestsThatOnlyReadsShowCostOneRestartAndNoRead` read 61 of 60 in one run of ten | All peers completed within 10 ms and restarted together. One whose last request was cut off had nobody to ask for 3 s |
+
+Starving the peers as well as the vault does not show the first path, even at 35 times the floor. Stopping the vault's process in bursts gave only 15 repeats.
+
+## The rules
+
+**Reads move only on evidence that needs no clock.** No node can gain more than all the members have read. So the furthest node's gain, over the number of members,
+is a lower bound on what the average member has read. A member keeps an even part, less twice what it lags that bound. The factor of two lets a member that reads
+nothing give up everything by the middle of the job. A member whose link is full at under half a neighbour's rate may hand on all its reads at once.
+
+**A hand-over is a transfer.** An accepted batch stays with an honest helper for as long as their link lasts and the helper is not suspect. A late helper hands it on, as it would its own reads.
+
+**One test comes before every second payment.** `WorthPayingTwice` holds once a wait has lasted as long as the rest of the job will, at the pace that the fleet has really kept.
+Starvation stretches both sides alike. The wait is at most `--patience`, and whatever the operator adds to the default is always waited. The test covers a repeated
+request, a read that is under way at a slow member, and a batch whose helper may have lied or restarted.
+
+A peer that must restart for late digests serves for one more second.
+
+## What each option gave
+
+The draws are 36 simulated uneven fleets, and the figure is the geometric mean of the worst node over its bound.
+
+| Rule for moving reads | Draws | Slow disks, of 50,000 chunks |
+|---|--:|---|
+| Late by the link's rate, with the two guards | 1.196 | 50,296, in one run; 54,904 without the guards |
+| Late, and 1.4 times behind the average | 1.229 | |
+| Also any member that has more than an even part | 1.191 | 50,008, 50,872 and 55,864 |
+| The same, with no timer on accepted batches | 1.191 | 50,008 in six runs of six |
+| An amount in proportion to the lag, which was kept | 1.190 | |
+| The same, without the case of a full link | 1.197 | |
+
+- The second row lost up to 0.7 on throttled fleets. A helper took too much before it had met its throttle, and could not hand any back.
+- With a threshold, one stall at the start let a member give away 130 of its 150 reads, since its rate at that moment was 0.
+- Waiting for the rest of the job costs `vault-long-tail` nothing. It took 1.22 floors, and 1.19 to 1.25 before.
+
+`TestPlanIsBorneOut` then passed 20 times in a row with the vault starved as above, in 24 to 70 s a night. Under the crash rule every run read exactly 4,000 chunks.
+The test of digests passed 40 times in a row under the race detector.
+
+## What is left
+
+- A member that stalls for 2 s near the end still has its last reads taken over by the rule for stalls, as in a45b5564. That cost 0.6 and 1.7% in two of ten runs on slow disks.
+- A request that reads no chunk is repeated without this test, since it comes before the job. A starved fleet of 20 made about two such repeats a night.
+- If every piece that is lacking hangs, nothing shows the fleet's pace, and the repeat waits for the whole patience.
