@@ -28,7 +28,13 @@ type favour struct {
 
 // delegate follows up the batches that are out, and hands out more.
 func (s *Swarm) delegate(elapsed time.Duration) {
-	r, horizon, due := &s.reading, s.horizon(), s.due(0)
+	r, horizon := &s.reading, s.horizon()
+	// Whatever the rates say, a wait is likely to go on for as long again.
+	out := s.view.Progress().FromVault - int64(s.bytesIn(s.backlog()))
+	if r.stuck += elapsed; out > r.out+int64(s.bytesIn(1))/2 || s.advice.Unread()+s.backlog() == 0 {
+		r.stuck, r.out = 0, out
+	}
+	due := max(s.due(0), r.stuck)
 	s.reviewFavours()
 	surplus, slow := 0, false
 	if due > horizon && s.speeds.top > 0 && !s.job.Rule.Signed() {
@@ -50,7 +56,7 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 		}
 		count := min(excess/4+1, surplus, s.view.Pieces()/s.job.Peers/8+1, max(batchBytes/size, 1), wire.MaxWant)
 		pieces := s.advice.Shed(count)
-		if len(pieces) == 0 && slow && s.WorthPayingTwice(min(r.late, due)/2) {
+		if len(pieces) == 0 && slow && s.WorthPayingTwice(max(r.stuck, min(r.late, due)/2)) {
 			if pieces = s.advice.ShedBegun(count); len(pieces) == 0 {
 				pieces = s.giveUpUnsent(count)
 			}
@@ -58,6 +64,7 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 		if len(pieces) == 0 {
 			return
 		}
+		s.keepForAnswer(l)
 		s.send(l, &wire.Delegate{Pieces: slices.Clone(pieces), Due: int(due.Milliseconds())})
 		r.favours = append(r.favours, favour{link: l, pieces: pieces, until: s.now + s.Allowing(stuckAfter)})
 		s.contacts[l.peer].delegated, surplus = s.now+briskBeat, surplus-len(pieces)
@@ -106,11 +113,20 @@ func (s *Swarm) WorthPayingTwice(waited time.Duration) bool {
 // giveUpUnsent returns some pieces that have not left this member, and leaves them for another to read and send.
 func (s *Swarm) giveUpUnsent(count int) (pieces []int) {
 	r := &s.relay
+	for n := 0; n < len(s.links) && len(r.unsent) == 0; n++ {
+		s.takeBack(s.links[n])
+	}
 	for last := len(r.unsent) - 1; last >= 0 && len(pieces) < count && !r.sent.Has(r.unsent[last]); last-- {
 		pieces, r.unsent = append(pieces, r.unsent[last]), r.unsent[:last]
 	}
 	slices.Sort(pieces)
 	return slices.Compact(pieces)
+}
+
+// keepForAnswer keeps a link open until an acceptance has had time to cross it. If that were lost, both ends would read the batch.
+func (s *Swarm) keepForAnswer(l *link) {
+	c := &s.contacts[l.peer]
+	c.leased = max(c.leased, s.now+stuckAfter)
 }
 
 // mayHelp reports whether a neighbour may be handed reads now. Liars choose whom they dial, but not who dials them.
@@ -162,6 +178,12 @@ func (s *Swarm) onDelegate(l *link, m *wire.Delegate) bool {
 			f := &s.reading.favours[n]
 			f.pieces = slices.DeleteFunc(f.pieces, func(i int) bool { return slices.Contains(m.Pieces, i) })
 		}
+		for _, i := range m.Pieces {
+			if s.offered.Has(i) { // there is nothing to read, but it may not have left the region
+				s.Export(i)
+			}
+		}
+		s.keepForAnswer(l)
 		s.send(l, &wire.Delegate{Pieces: m.Pieces, Answer: wire.Accepted})
 	}
 	return true

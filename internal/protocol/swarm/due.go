@@ -15,6 +15,8 @@ type reading struct {
 	behind      bool    // at their present rate, its reads would end after the horizon
 	behindFor   time.Duration
 	late        time.Duration // for how long it has been late
+	out         int64         // bytes that it has read and passed on
+	stuck       time.Duration // since that last rose, while more were to come
 	favours     []favour
 }
 
