@@ -36,6 +36,11 @@ nothing give up everything by the middle of the job. A member whose link is full
 Starvation stretches both sides alike. The wait is at most `--patience`, and whatever the operator adds to the default is always waited. The test covers a repeated
 request, a read that is under way at a slow member, and a batch whose helper may have lied or restarted.
 
+**A link outlasts a hand-over** by 5 s, so that an acceptance is not lost. A batch whose link closes with no answer was then not accepted, and is taken back at once.
+
+**A wait that has been seen outranks an estimate.** A slow member's rates said that two pieces would be out in 2 s, and they stayed for 12. The time since a piece last left
+it is now the least that it is due in, and is the wait that `WorthPayingTwice` judges.
+
 A peer that must restart for late digests serves for one more second.
 
 ## What each option gave
@@ -54,6 +59,9 @@ The draws are 36 simulated uneven fleets, and the figure is the geometric mean o
 - The second row lost up to 0.7 on throttled fleets. A helper took too much before it had met its throttle, and could not hand any back.
 - With a threshold, one stall at the start let a member give away 130 of its 150 reads, since its rate at that moment was 0.
 - Waiting for the rest of the job costs `vault-long-tail` nothing. It took 1.22 floors, and 1.19 to 1.25 before.
+
+With one slow member of six and 18 followers, 24 simulated placements took 1.27 floors less 2 s on average, and 1.48 at worst. The last two rules made that 1.19 and 1.25,
+and took the draws from 1.182 to 1.176. Leaving an unanswered batch with its helper was tried first, and gave 1.26 and 1.51: most such batches had never arrived.
 
 `TestPlanIsBorneOut` then passed 20 times in a row with the vault starved as above, in 24 to 70 s a night. Under the crash rule every run read exactly 4,000 chunks.
 The test of digests passed 40 times in a row under the race detector.
