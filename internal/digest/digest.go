@@ -7,6 +7,7 @@
 package digest
 
 import (
+	"encoding/hex"
 	"fmt"
 	"hash"
 	"slices"
@@ -46,7 +47,7 @@ func Of(files []dataset.File, sum func(file int) Sum) Sum {
 	h := NewHash()
 	dataset.WriteInBatches(h, covered, func(lines []byte, batch []int) []byte {
 		for _, file := range batch {
-			lines = append(lines, line(sum(file), "./"+files[file].Name)...)
+			lines = appendLine(lines, sum(file), "./"+files[file].Name)
 		}
 		return lines
 	})
@@ -56,13 +57,14 @@ func Of(files []dataset.File, sum func(file int) Sum) Sum {
 // Later versions of b3sum also escape a carriage return. A digest must not change, so this stays as 1.2 has it.
 var escaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
 
-// line is what b3sum prints for a file.
-func line(s Sum, path string) []byte {
+// appendLine appends what b3sum prints for a file.
+func appendLine(b []byte, s Sum, path string) []byte {
 	if !utf8.ValidString(path) {
 		path, _ = unicode.UTF8.NewDecoder().String(path) // never fails: what is not UTF-8 becomes U+FFFD
 	}
-	if escaped := escaper.Replace(path); escaped != path {
-		return fmt.Appendf(nil, "\\%x  %s\n", s[:], escaped)
+	escaped := escaper.Replace(path)
+	if escaped != path {
+		b = append(b, '\\')
 	}
-	return fmt.Appendf(nil, "%x  %s\n", s[:], path)
+	return append(append(append(hex.AppendEncode(b, s[:]), "  "...), escaped...), '\n')
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/zeebo/xxh3"
 
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/recipe"
 	"mete/internal/runs"
@@ -222,10 +223,21 @@ func inflate(b []byte, limit int64) []byte {
 	return append(plain, b[len(b)-zipped.Len():]...)
 }
 
-func deflate(plain []byte, level int) []byte {
-	var zipped bytes.Buffer
-	w, _ := flate.NewWriter(&zipped, level) // the level is valid, and memory takes every write
-	w.Write(plain)
-	w.Close()
-	return zipped.Bytes()
+// deflate makes one DEFLATE stream, on several cores. Each block ends on a byte, and may refer to the block before it.
+func deflate(plain []byte, level int) (zipped []byte) {
+	const blockSize, window = 1 << 20, 32 << 10
+	blocks := len(plain)/blockSize + 1
+	for block := range background.Ahead(blocks, func(i int, spare []byte) []byte {
+		from, out := i*blockSize, bytes.NewBuffer(spare[:0])
+		w, _ := flate.NewWriterDict(out, level, plain[max(from-window, 0):from]) // the level is valid, and memory takes every write
+		if w.Write(plain[from:min(from+blockSize, len(plain))]); i < blocks-1 {
+			w.Flush()
+		} else {
+			w.Close()
+		}
+		return out.Bytes()
+	}) {
+		zipped = append(zipped, block...)
+	}
+	return zipped
 }

@@ -135,14 +135,26 @@ func manyEntries(n int) func(func(Entry) bool) {
 func TestAListingIsCompact(t *testing.T) {
 	t.Parallel()
 	const n = 20000
-	b := encodeListing(manyEntries(n), io.Discard)
+	b, _ := encodeListing(manyEntries(n))
 	if got, err := entriesIn(b); err != nil || !slices.Equal(got, slices.Collect(manyEntries(n))) || len(b) > 24*n {
 		t.Errorf("%d entries came back, from %d bytes: %v", len(got), len(b), err)
 	}
 }
 
+func TestAListingZippedInBlocksIsOneStream(t *testing.T) {
+	t.Parallel()
+	_, plain := encodeListing(manyEntries(20000))
+	plain = bytes.Repeat(plain, 3<<20/len(plain)+1)
+	for _, size := range []int{0, 1, 1<<20 - 1, 1 << 20, 1<<20 + 1, 3 << 20} {
+		zipped := bytes.NewReader(deflate(plain[:size], flate.DefaultCompression))
+		if got, err := io.ReadAll(flate.NewReader(zipped)); err != nil || !bytes.Equal(got, plain[:size]) || zipped.Len() > 0 {
+			t.Errorf("%d bytes came back as %d, with %d left over: %v", size, len(got), zipped.Len(), err)
+		}
+	}
+}
+
 func BenchmarkAMillionEntries(b *testing.B) {
-	listing := encodeListing(manyEntries(1e6), io.Discard)
+	listing, _ := encodeListing(manyEntries(1e6))
 	for b.Loop() {
 		for _, err := range decodeListing(bytes.NewReader(listing)) {
 			if err != nil {
@@ -171,7 +183,8 @@ func FuzzListing(f *testing.F) {
 		}
 		// An object with a zero byte, or that long, is none that a vault could give.
 		if !slices.ContainsFunc(entries, func(e Entry) bool { return strings.Contains(e.Object, nameMark) || len(e.Object) >= maxText }) {
-			if again, err := entriesIn(encodeListing(slices.Values(entries), io.Discard)); err != nil || !slices.Equal(again, entries) {
+			listing, _ := encodeListing(slices.Values(entries))
+			if again, err := entriesIn(listing); err != nil || !slices.Equal(again, entries) {
 				t.Fatalf("%+v came back as %+v: %v", entries, again, err)
 			}
 		}

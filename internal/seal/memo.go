@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/zeebo/xxh3"
 
+	"mete/internal/background"
 	"mete/internal/digest"
 	"mete/internal/tripwire"
 )
@@ -77,12 +78,25 @@ func (h *Hashed) status(file int) (observation, xxh3.Uint128) {
 	return seen, xxh3.Hash128(append(b, name...))
 }
 
+// recallAll fills in what the memo has of each file, on several cores, and reports which files it had.
+func (h *Hashed) recallAll() []bool {
+	had := make([]bool, len(h.Files))
+	if m := h.subject.Memo; m == nil || len(m.offsets) == 0 {
+		return had
+	}
+	for range background.Ahead(len(had)/batchFiles+1, func(n int, none struct{}) struct{} {
+		for i := n * batchFiles; i < min((n+1)*batchFiles, len(had)); i++ {
+			had[i] = h.Files[i].Size > 0 && h.recall(i)
+		}
+		return none
+	}) {
+	}
+	return had
+}
+
 // recall fills in a file's hashes for the table and its digest, and reports whether the memo had them.
 func (h *Hashed) recall(file int) bool {
 	m, pieces := h.subject.Memo, h.Pieces(file)
-	if m == nil || len(m.offsets) == 0 {
-		return false
-	}
 	_, key := h.status(file)
 	at, known := m.offsets[key]
 	switch {

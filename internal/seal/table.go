@@ -48,6 +48,7 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 		}
 		return file, err
 	}), digest.SumOf(nil)
+	recalled := h.recallAll()
 	var run []task // small files of this machine's, which are not worth a goroutine each
 	for i, f := range h.Files {
 		t := task{index: i, file: &h.Files[i], entries: h.Pieces(i)}
@@ -56,12 +57,14 @@ func (h *Hashed) fillTable(open func(dataset.File) (io.ReadCloser, error)) error
 			known = s.Last.hashesOf(Entry{f, s.Folder.modified(f)}, h.layout.PieceSize())
 		}
 		if h.Sums != nil && f.Mode.IsRegular() {
-			h.Sums[i], t.sum = empty, &h.Sums[i]
+			if t.sum = &h.Sums[i]; !recalled[i] {
+				*t.sum = empty
+			}
 		}
 		if copy(t.entries, known); known != nil || f.Size == 0 {
 			h.tracker.carry(i, f, t.entries) // fingerprints are not worth a read of the vault
 			continue
-		} else if h.recall(i) && h.tracker.carry(i, f, t.entries) {
+		} else if recalled[i] && h.tracker.carry(i, f, t.entries) {
 			if s.Spared != nil {
 				s.Spared(f)
 			}

@@ -143,13 +143,25 @@ func (h *Hashed) changedRuns() (m runs.Map, spared int64) {
 	return m, (spared + chunkSize - 1) / chunkSize
 }
 
-// history returns the changes that lead to this seal, and their bytes. plain is its unzipped listing, and zipped the size of that as it is stored.
-func (h *Hashed) history(plain []byte, zipped int, pages []byte) ([]Change, []byte) {
+// unzipEarlier begins to unzip the listing of the seal before, if there is one, and returns a function that awaits it.
+func (t *tracker) unzipEarlier() func() []byte {
+	plain := sync.OnceValue(func() []byte {
+		if t == nil || t.Before == nil {
+			return nil
+		}
+		return inflate(t.Before.listing, maxTextBytes)
+	})
+	go plain()
+	return plain
+}
+
+// history returns the changes that lead to this seal, and their bytes. old and plain are the unzipped listings
+// of the seal before and of this one, and zipped is the size of this one's as it is stored.
+func (h *Hashed) history(old, plain []byte, zipped int, pages []byte) ([]Change, []byte) {
 	before := h.tracker.Before
 	if before == nil {
 		return nil, nil
 	}
-	old := inflate(before.listing, maxTextBytes)
 	if bytes.Equal(old, plain) && bytes.Equal(before.pages, pages) {
 		return before.history.Changes, before.changes
 	}
@@ -192,11 +204,11 @@ func patchUnder(limit int, old, now []byte) []byte {
 }
 
 // track notes the history and the fingerprints in an index, and returns their sections, which are to lie from an offset on.
-func (h *Hashed) track(x *index, plain []byte, offset int) (sections [][]byte) {
+func (h *Hashed) track(x *index, old, plain []byte, offset int) (sections [][]byte) {
 	t, chunk := h.tracker, h.subject.ChunkSize
 	sum := sha256.Sum256(plain)
 	x.Unzipped, x.Prints = sum[:], prints{int64(offset), t.block, xxh3.Hash(t.section)}
-	changes, b := h.history(plain, int(x.Listing.Size+x.Writes.Size), x.Pages)
+	changes, b := h.history(old, plain, int(x.Listing.Size+x.Writes.Size), x.Pages)
 	head := min(len(b), chunk/4, maxHead)
 	var padding []byte
 	if offset += len(t.section); head < len(b) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -58,11 +57,11 @@ func TestASmallSealCannotUnfoldToMuchMemory(t *testing.T) {
 		"deep names":        {files: emptyFiles(2000, strings.Repeat("/a", 1000))},
 		"long versions":     {files: longVersions()},
 	} {
-		listing := encodeListing(func(yield func(Entry) bool) {
+		listing, _ := encodeListing(func(yield func(Entry) bool) {
 			for _, f := range c.files {
 				yield(Entry{File: f})
 			}
-		}, io.Discard)
+		})
 		sum := sha256.Sum256(listing)
 		x := index{Listing: section{0, int64(len(listing)), sum[:]}, Notes: c.notes}
 		seal := slices.Concat(listing, x.trailer(Format, 1000, dataset.Hash{}))
