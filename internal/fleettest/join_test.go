@@ -69,7 +69,7 @@ func TestFlagsThatMakeNoFleetAreRefused(t *testing.T) {
 		f.Vault.Put("a", Chunks(1, "a"))
 		p := f.Joiners(1)[0]
 		for refusal, flags := range map[string][]string{
-			"--members must say":         nil,
+			"give --members, the number": nil,
 			"from 1 to 1000":             {"--members", "1001"},
 			"give --faults crash":        {"--members", "3", "--faults", "byzantine"},
 			"in place of --fleet":        {"--members", "3", "--fleet", "fleet.json"},

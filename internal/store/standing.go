@@ -121,7 +121,7 @@ const syncEach = 64
 func (c *standing) syncDirty() error {
 	dirty := c.dirty
 	c.dirty = sorted.NewSet()
-	if dirty.Len() > syncEach {
+	if dirty.Len() > syncEach && disk.SyncAllIsQuicker(c.fs, c.out, dirty.Len()) {
 		if f, err := c.fs.OpenFile(c.path(state.Published), os.O_RDONLY); err == nil {
 			defer f.Close()
 			if err := f.SyncAll(); !errors.Is(err, errors.ErrUnsupported) {
