@@ -66,6 +66,21 @@ func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
 	}
 }
 
+func TestABriefQueueDoesNotMarkADownlinkFullWhileTheUplinkCarriesMore(t *testing.T) {
+	c := New(1000, false)
+	if play(c, Path{In: 50 * time.Millisecond}, time.Second); !c.Full() {
+		t.Fatal("a queue at the best rate went unnoticed")
+	}
+	for range 4 { // bursts, which are too short to fill it
+		c.Up.Passed(2 * rate)
+		play(c, Path{}, 4*step.TickEvery)
+		play(c, Path{In: 50 * time.Millisecond}, step.TickEvery)
+	}
+	if c.Full() {
+		t.Error("it still counts as full")
+	}
+}
+
 func TestThePaceOfRecipesEndsWithThem(t *testing.T) {
 	c := New(1000, false)
 	c.In.Pending, c.Spared.Pending = 100*rate, 99*rate

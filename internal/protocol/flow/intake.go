@@ -13,9 +13,10 @@ const leastWindow = 16 << 10
 // intake finds out what the downlink carries, and keeps its queue to milliseconds while others wait for this node. The
 // acknowledgements for all that it sends pass that queue, and so do its reads. Queues of seconds are for downlink.go.
 type intake struct {
-	filling time.Duration // for how long the downlink has had a queue, near its best rate
-	filled  float64       // that rate, when it last had one for long
-	roomy   time.Duration // for how long it has had none, with the usual windows
+	filling  time.Duration // for how long the downlink has had a queue, near its best rate
+	filled   float64       // that rate, when it last had one for long
+	filledAt time.Duration
+	roomy    time.Duration // for how long it has had none, with the usual windows
 
 	room  float64 // bytes that all windows together may keep queued, or 0 for the usual
 	tight float64 // the round trips by which the windows of far links are narrowed
@@ -38,7 +39,11 @@ func (c *Controller) measureIntake(elapsed time.Duration) {
 	if in.filling += elapsed; !queued || choked || c.Down.Rate < 0.75*c.Down.Best {
 		in.filling = 0
 	} else if in.filling >= 2*step.TickEvery {
-		in.filled = c.Down.Best
+		in.filled, in.filledAt = c.Down.Best, c.now
+	}
+	// Few uplinks are the wider. A node that sends much faster than it receives is more likely to be starved by neighbours that take it for slow.
+	if c.Up.Best > Gap*c.Down.Best && c.now-in.filledAt > LongQueue {
+		in.filled = 0
 	}
 	if in.roomy += elapsed; queued || in.room > 0 {
 		in.roomy = 0
