@@ -19,4 +19,6 @@ and [a member that is added after the others have left](bugs/new-roster-strands-
 new-roster-strands-last-followers, rekey-strands-hashless-follower and missed-goodbye-fails-wait. Their tests stay, and are expected to fail.
 Of these, only slow-roster-holds-member is a choice between two waits, and followers with a hash could often do better, though never surely.
 
+[A later audit](limits-audited.md) moved three of these back to the open bugs.
+
 **For whoever goes on.** A peer that could lend verified bytes across jobs would make most moves needless, and with them the debts in `leave/debts.go`.

@@ -21,7 +21,11 @@ func NewPeer(name, addr, where string) (Peer, error) {
 // parseHosts reads a line per peer: "name host:port region". A # starts a comment.
 func parseHosts(hosts io.Reader) ([]Peer, error) {
 	var peers []Peer
-	lines := bufio.NewScanner(textfile.NewReader(hosts))
+	text, err := io.ReadAll(textfile.NewReader(hosts))
+	if err != nil {
+		return nil, err
+	}
+	lines := bufio.NewScanner(strings.NewReader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))))
 	for n := 1; lines.Scan(); n++ {
 		line, _, _ := strings.Cut(lines.Text(), "#")
 		fields := strings.Fields(line)

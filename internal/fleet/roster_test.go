@@ -28,7 +28,7 @@ func wantError(t *testing.T, err error, text string) {
 }
 
 func TestHosts(t *testing.T) {
-	got, err := parseHosts(strings.NewReader("# the fleet\n\nann  a.example:1\teu-west/b # first\r\nbob [::1]:65535 us\ncy h:2 us/a/r7"))
+	got, err := parseHosts(strings.NewReader("# the fleet\n\nann  a.example:1\teu-west/b # first\r\nbob [::1]:65535 us\rcy h:2 us/a/r7"))
 	want := []Peer{{Name: "ann", Addr: "a.example:1", Region: "eu-west", Zone: "b"}, {Name: "bob", Addr: "[::1]:65535", Region: "us"},
 		{Name: "cy", Addr: "h:2", Region: "us", Zone: "a", Rack: "r7"}}
 	if err != nil || !reflect.DeepEqual(got, want) {

@@ -89,20 +89,26 @@ func serveMirrors(f *Fleet, first, others []byte) {
 	})
 }
 
-func TestMirrorsWithOtherMtimesShareAJob(t *testing.T) {
+func TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		data := Chunks(300, "ref")
 		serveMirrors(f, data, data)
+		getOwn(f, onePath, hashFlag(data), "--faults=byzantine")
+		f.Peers[0].Await(`"mismatch".*--seal`)
+		f.Peers[0].Await(DoneEvent + `|"waiting".*seem to be gone`)
 		var split error
-		if !getOwn(f, onePath, hashFlag(data)) {
-			split = errors.New("peers with one hash and the same bytes have two jobs")
-			f.Peers[0].Await(`"mismatch".*--ignore-etags`)
+		if f.Peers[0].Count(DoneEvent) == 0 {
+			split = errors.New("a peer with the fleet's hash and the same bytes waits")
 		}
-		for _, p := range f.Peers {
-			p.Stop()
+		for _, flags := range [][]string{nil, {"--ignore-etags"}} {
+			for _, p := range f.Peers {
+				p.Stop()
+				p.Out += "-new"
+			}
+			getOwn(f, onePath, append(flags, hashFlag(data))...)
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
 		}
-		getOwn(f, onePath, hashFlag(data), "--ignore-etags")
-		f.Peers.AwaitDone()
 		knownbug.Expect(f.T, "mirrors-mtimes-split-fleet", split)
 	})
 }

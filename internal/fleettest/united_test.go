@@ -1,6 +1,8 @@
 package fleettest
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -111,5 +113,76 @@ func TestAWipedPeerHoldsNoUnitedFleet(t *testing.T) {
 			readers.AwaitDone()
 		}
 		f.Peers.AwaitExit(0)
+	})
+}
+
+// serveOwnMirrors gives each node the mirror that was filled at filled(i), with the bytes that it has then.
+func serveOwnMirrors(f *Fleet, nodes Peers, data []byte, mirror func(i int) (filled int64, data []byte)) *site {
+	f.Vault.Put("", data)
+	s := &site{Fleet: f, dialect: asNginx}
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if reader, _, _ := r.BasicAuth(); r.URL.Path != "/ref" {
+			http.NotFound(w, r)
+		} else {
+			filled, data := mirror(slices.Index(nodes.Names(), reader))
+			s.serveFile(w, r, data, time.Unix(800_000_000+filled, 0))
+		}
+	})
+	return s
+}
+
+func TestAnyFleetFinishesOnMirrorsWithOtherMtimes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		command         string
+		roster          bool
+		mirrors, chunks int
+	}{
+		"a mirror for each get":          {"get", true, 6, 60},
+		"a change that each reads alone": {"get", true, 2, 1},
+		"agents":                         {"agent", true, 2, 60},
+		"gets with no roster":            {"get", false, 2, 60},
+		"agents with no roster":          {"agent", false, 3, 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, map[bool]int{true: 6}[c.roster], func(f *Fleet) {
+				data, nodes := Chunks(c.chunks, "ref"), f.Peers
+				flags := []string{"--checksums", f.WriteFile("SHA256SUMS", fmt.Appendf(nil, "%x  ref\n", sha256.Sum256(data))), "--beta=0.3"}
+				if !c.roster {
+					nodes, flags = f.Joiners(6), append(flags, "--members=6")
+				}
+				s := serveOwnMirrors(f, nodes, data, func(i int) (int64, []byte) { return int64(i % c.mirrors), data })
+				for _, p := range nodes {
+					p.Start(c.command, "http://"+p.Name+":x@"+VaultHost+"/ref", flags...)
+				}
+				if c.command == "agent" {
+					nodes.AwaitCurrent()
+				} else {
+					nodes.AwaitDone()
+					nodes.AwaitExit(0)
+				}
+				if sent := s.sent.Load(); sent > int64(max(c.mirrors, 3)*len(data)) {
+					f.Errorf("the fleet read %d bytes", sent)
+				}
+			})
+		})
+	}
+}
+
+// The late members meet the united job, and so take pieces from the mirror that is behind.
+func TestAMirrorThatIsBehindFailsNoReaderOfAnotherInTheUnitedJob(t *testing.T) {
+	Run(t, 7, func(f *Fleet) {
+		data, old := Chunks(140, "new"), Chunks(140, "old")
+		serveOwnMirrors(f, f.Peers, data, func(i int) (int64, []byte) {
+			if i < 2 {
+				return 0, old
+			}
+			return 1, data
+		})
+		getFromMirrors(f.Peers[:3], data)
+		f.Peers[:3].Await("joining their readers in one job")
+		getFromMirrors(f.Peers[3:], data)
+		f.Peers[2:].AwaitDone()
+		f.Peers[:2].Await(DoneEvent + `|"failed"`)
 	})
 }

@@ -18,6 +18,9 @@ func (j *Job) Terms() wire.Terms {
 	if j.Request != "" {
 		listed[termRequest] = fingerprint(j.Request)
 	}
+	if united := j.unitedVersions(); united != "" {
+		listed[termUnited] = united
+	}
 	return listed
 }
 

@@ -3,17 +3,20 @@ package job
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"mete/internal/dataset"
+	"mete/internal/wire"
 )
 
-// Mirrors may give the same bytes other ETags. So may a mirror that is behind, whose pieces would fail the
-// whole fleet's hashes. A job's name therefore has the ETags, until that is found to leave every peer waiting.
+// Mirrors may give the same bytes other ETags. A job's name has the ETags all the same, so that saved bytes are known by them and
+// need no hash in a later job. Nodes that differ only in their ETags move to the united job, whose name has the hashes instead.
 // See journal/bugs/mirrors-mtimes-split-fleet.md.
 
 // MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
 func (s *Spec) MayUnite() bool {
 	unjudged := func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed }
-	return !s.Declaration.Byzantine && !s.Seats && len(s.SealPages) == 0 && !slices.ContainsFunc(s.Files, unjudged)
+	return !s.Declaration.Byzantine && len(s.SealPages) == 0 && !slices.ContainsFunc(s.Files, unjudged)
 }
 
 func (s *Spec) versionOf(f *dataset.File) string {
@@ -23,12 +26,29 @@ func (s *Spec) versionOf(f *dataset.File) string {
 	return f.Version
 }
 
-// unitedVersionsTag is versionsTag as it would be with AnyVersion.
-func (j *Job) unitedVersionsTag() string {
-	united := Job{Spec: j.Spec}
-	united.AnyVersion = true
-	return united.versionsTag()
+// versionsTagIf is versionsTag as it would be in the united job or in the ordinary one. It is empty if the job may not unite.
+func (j *Job) versionsTagIf(united bool) string {
+	if !j.MayUnite() {
+		return ""
+	}
+	other := Job{Spec: j.Spec}
+	other.AnyVersion = united
+	return other.versionsTag()
 }
 
-// IsUnitedIn reports whether a tag from OtherVersions is that of this job with AnyVersion.
-func (j *Job) IsUnitedIn(tag string) bool { return tag == j.unitedVersions() }
+// SharesUnitedJob reports whether another node's job has the same united job as this ordinary one, and whether it is that job already.
+func (j *Job) SharesUnitedJob(other wire.Terms) (shares, united bool) {
+	tag, only := j.OtherVersions(other)
+	shares = only && !j.AnyVersion && other[termUnited] != "" && other[termUnited] == j.unitedVersions()
+	return shares, shares && tag == j.unitedVersions()
+}
+
+// Mirror names the ETags that this node sees, in a united job. In any other job all nodes see the same, and it is 0.
+func (j *Job) Mirror() int64 { return j.mirror() }
+
+func (j *Job) nameMirror() int64 {
+	if !j.AnyVersion {
+		return 0
+	}
+	return int64(uint32(xxh3.HashString(j.versionsTagIf(false))) | 1)
+}

@@ -32,6 +32,8 @@ const (
 	termRule     wire.Term = "rule"
 	// termRequest stands for what the peer asked the vault for. Peers need not agree on it, so it has no row.
 	termRequest wire.Term = "request"
+	// termUnited is the value that termVersions has in the united job; see mirrors.go. It has no row either.
+	termUnited wire.Term = "united"
 )
 
 // A term is one thing on which the peers of a job agree.

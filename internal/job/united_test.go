@@ -19,7 +19,7 @@ func TestAJobIsUnitedOnlyWithItsOwnHashes(t *testing.T) {
 	}
 	for digit, want := range map[string]bool{"a": true, "b": false} {
 		j := of("a", false)
-		if tag, only := j.OtherVersions(of(digit, true).Terms()); (only && j.IsUnitedIn(tag)) != want {
+		if shares, united := j.SharesUnitedJob(of(digit, true).Terms()); shares != want || united != want {
 			t.Errorf("it would follow a job with the hash %s: %t", digit, !want)
 		}
 	}

@@ -10,23 +10,15 @@ import (
 	"mete/internal/mesh"
 )
 
-// ShouldUnite reports whether this node can finish, or leave, only in the job that leaves out its files' versions:
-// those have split the fleet so that no part can finish, or others have found that and moved on.
+// ShouldUnite reports whether this node should move to the job that leaves out its files' versions. It does if another node has
+// moved there, or if it has met a reader of another mirror and cannot otherwise finish or exit.
 func (n *Node) ShouldUnite() bool {
+	if n.metUnited.Load() || !n.metMirror.Load() {
+		return n.metUnited.Load()
+	}
 	s := n.Status()
-	if !s.Deserted && !s.Split && !s.Complete || n.job.AnyVersion {
-		return false
-	}
-	for tag := range n.mirrored.Range {
-		if n.job.MayUnite() && (s.Split || n.job.IsUnitedIn(tag.(string))) {
-			return true
-		}
-	}
-	return false
+	return s.Deserted || s.Complete && n.cfg.Linger != Forever && n.memberApart.Load()
 }
-
-// MetMemberWithOtherVersions reports whether some member's job has differed from this one only in its files' versions.
-func (n *Node) MetMemberWithOtherVersions() bool { return n.memberApart.Load() }
 
 // VersionsWorthJoining counts the jobs that this node has met which differ from its own only in their files' versions.
 // Such a job must be read anew, for which too few members may be left. So those that no member has shown count only if the move risks nothing.

@@ -27,7 +27,13 @@ func (n *Node) stranger(e step.Stranger) {
 		if n.mirrored.Store(tag, true); e.Peer != step.Follower {
 			n.memberApart.Store(true)
 		}
-		reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or a hash for every file and --ignore-etags"
+		if shares, united := n.job.SharesUnitedJob(e.Hello.Terms); shares {
+			n.metMirror.Store(true)
+			n.metUnited.CompareAndSwap(false, united)
+			reason += ". The two have the same hashes, and join up by those if either has to wait for the other"
+		} else if !n.job.AnyVersion {
+			reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or --faults crash and a hash for every file"
+		}
 	}
 	n.loans.metOther.Store(true)
 	// A follower may ask for another release or other files than its fleet. That is no fault if a loan follows.

@@ -12,8 +12,4 @@ func (l *Listing) recallMirrors(out string) {
 		return
 	}
 	l.mirrored = !last.Published || last.MayList(func(f dataset.File) bool { return f.Checksum.Trusted() })
-	if last.AnyVersion && last.Published {
-		past, err := depot.ReadPast(out)
-		l.WasUnited = err == nil && depot.SameData(past.Job.Files, l.Files)
-	}
 }

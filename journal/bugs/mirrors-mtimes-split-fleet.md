@@ -16,7 +16,7 @@ A mirror that is behind and one that has other mtimes give the same answers to a
 have to join first and part after a mismatch, and [an earlier design that renamed a job in
 mid-sync](early-checksums-stick.md) caused four new bugs.
 
-**Fix.** A job's name keeps its ETags until they leave every peer waiting. A stalled `get` finds that by one circle of visits: more than f
+**First fix.** A job's name keeps its ETags until they leave every peer waiting. A stalled `get` finds that by one circle of visits: more than f
 members are in its job, more than f hang up on it, and it has met a job that differs only in its files' versions. It then moves, with all
 that it has saved, to a job whose name has no versions. Any stalled or finished node that meets that job follows. Each read is still
 held to its own mirror's ETag, and the hashes judge every byte.
@@ -39,9 +39,21 @@ It needs `--faults crash`, since liars could force the move, and a lagging mirro
 **Costs.** The move comes after about 20 seconds of waiting, and each part has read its own shares by then: in one run each, 6 peers read 1.4 copies and 42 read 1.3. If a
 mirror that more than f members read is behind, at the same sizes, all now fail the hash, where before all waited. A rerun finishes once it has caught up.
 
-**Still open** for a mirror that at most f members read, since the others finish without moving, and where no mirror has more than f readers (four-mirrors-never-unite). So it is for agents, with no roster, and with liars.
-They wait, and name the ways on: `--seal`, or `--ignore-etags`. And if a release is so small that each part finishes it alone, nobody stalls, and the
-parts stay for each other (small-change-holds-united-fleet, found by a model tester; it has no Go test).
+That left out a mirror with at most f readers, four small mirrors, agents, fleets with no roster, and a release so small that each part finished it alone.
 
-**Tests,** in internal/fleettest: `TestAFleetThatItsMirrorsSplitUnitesUnderItsHashes` fails without the fix. `TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` and
-`TestAFleetThatUnitedWithALaggingMirrorFinishesOnceThatCatchesUp` hold it to the other case. `TestMirrorsWithOtherMtimesShareAJob` is expected to fail.
+**Second fix.** The count of who is inside and outside the job was there only to keep a lagging mirror out. The united job now withstands such a mirror instead: in a second try, a node takes the word only of readers
+of its own mirror, or of a node whose copy has matched. The lagging readers count as crashed, and the others finish. A node whose second try stalls for 30 s takes anybody's word, as before.
+
+So the move needs no care, and one rule replaces the count and the memory of having been united. A node moves when it meets the united job. It also moves if it has met the same hashes under other ETags,
+and has too few members to finish, or is a finished `get`. A greeting names its united job, so that other hashes prompt no move.
+
+**Weighed.** Deleting the united job would have left every such fleet waiting for `--ignore-etags`. Always leaving the ETags out of the name would have tied every hashed copy to its hash, so that
+any fleet which drops `--checksums` reads its copy again. Moving at the first meeting would have united a fleet of agents each time that a file is touched.
+
+**Cost.** A mirror that is behind, at the same sizes, can now cost the fleet a second read of those files. Its own readers may fail the hash, where they used to wait.
+
+**Still open** where liars are declared, since a lagging mirror's readers would be convicted. With no hashes the case is [a limit](../limits-audited.md), and so is united-copy-is-rebought.
+
+**Tests,** in internal/fleettest: `TestAnyFleetFinishesOnMirrorsWithOtherMtimes` has the new cases, and `TestAMirrorThatIsBehindFailsNoReaderOfAnotherInTheUnitedJob` fails without the rule for second tries.
+`TestMirrorsWithOtherMtimesShareAJob` asked that the first job of each peer be the same. `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` replaces it: under the crash rule every peer must finish and exit with no flag,
+and with liars it is expected to fail. The other tests of the first fix are unchanged.
