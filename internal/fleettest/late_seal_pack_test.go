@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,8 @@ func TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack(t *testing.T) {
 				f.Vault.Put("a", Chunks(1, "a")[:unchanged])
 				f.Vault.Put("large", Chunks(200, "monday"))
 				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-					if strings.HasSuffix(r.URL.Path, "/large") && r.Header.Get("Range") != "" {
+					// Only the last chunk is refused. If all were, they could fill a reader's window before the pack had its turn.
+					if strings.HasSuffix(r.URL.Path, "/large") && strings.HasSuffix(r.Header.Get("Range"), fmt.Sprint("-", 200*ChunkSize-1)) {
 						w.WriteHeader(http.StatusServiceUnavailable)
 					} else {
 						next.ServeHTTP(w, r)
@@ -31,8 +33,15 @@ func TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack(t *testing.T) {
 				for _, p := range f.Peers {
 					p.Start(command, p.URL(), flags...)
 				}
-				f.Peers.Await(`"event":"saved"`)
 				for _, p := range f.Peers {
+					if !Until(func() bool { return slices.Contains(savedChunks(p), 1) }) {
+						f.Fatalf("%s has not saved the pack:\n%s", p.Name, p.Output())
+					}
+				}
+				for _, p := range f.Peers {
+					if p.Count(DoneEvent) > 0 {
+						f.Fatalf("%s has finished", p.Name)
+					}
 					p.Stop()
 				}
 
