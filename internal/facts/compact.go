@@ -152,7 +152,8 @@ func (c *compaction) run(keepBase bool) error {
 		}
 	}
 	_, err := ScanTail(c.folder, into(tail))
-	err = cmp.Or(err, ScanBase(c.folder, into(base)))
+	found, unread := scan(c.folder, baseNames, into(base))
+	err = cmp.Or(err, unread)
 	for _, heir := range c.heirs {
 		for _, r := range c.was.Retractions {
 			heir.Retract(r)
@@ -161,7 +162,7 @@ func (c *compaction) run(keepBase bool) error {
 	}
 	if err != nil {
 		return err
-	} else if keepBase && (open || dead > kept/worthRewriting) {
+	} else if keepBase && (open || dead > kept/worthRewriting || !found.Compacted) { // the last means that it is damaged
 		return errStaleBase
 	}
 	return c.replace(base, tail, keepBase)

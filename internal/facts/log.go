@@ -61,7 +61,7 @@ func ScanTail(folder state.Folder, visit func([]Fact)) (Summary, error) {
 func BaseID(folder state.Folder) (id uint64) {
 	for _, name := range baseNames {
 		info, _, _ := disk.Stat(folder.FS, folder.Path(name))
-		id = id*0x9e3779b97f4a7c15 + info.ID
+		id = (id+uint64(info.Size))*0x9e3779b97f4a7c15 + info.ID
 	}
 	return id
 }
@@ -124,7 +124,7 @@ func scan(folder state.Folder, names [2]state.Name, visit func([]Fact)) (s Summa
 		_, err = framer.ScanFile(folder.FS, folder.Path(name), maxRecord, func(record []byte) {
 			intact += framer.Size(record)
 			at, _ := binary.Uvarint(record[1:])
-			s.Compacted = record[0] == compactedRecord && name == state.Facts
+			s.Compacted = record[0] == compactedRecord && name == names[0]
 			if record[0] == retractionRecord {
 				s.Retractions, at = append(s.Retractions, decodeRetraction(record[1:])), at+1
 			} else if record[0] == factsRecord && visit != nil {

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -135,7 +135,7 @@ func (h *importer) findInSiblings(wanted []int) {
 	}
 }
 
-// importLent takes the lent files that their hashes prove. A seal's table comes later; see withLent.
+// importLent takes the lent files that their hashes prove. A seal's table comes later; see addLent.
 func (h *importer) importLent(ctx context.Context) error {
 	if h.findLent(); len(h.lent.files) == 0 || h.job.Rule == job.Seal {
 		return nil
@@ -217,65 +217,25 @@ func (t *taking) proveLent(ctx context.Context, f disk.File, buf []byte) (roots 
 	return roots
 }
 
-// withLent adds the lent files to what a sealed job can find by its seal's roots. It hashes each of them.
-func (h *importer) withLent(ctx context.Context, own depot.Earlier) depot.Earlier {
-	if h.job.Rule != job.Seal || len(h.lent.files) == 0 {
-		return own
+// addLent adds the lent files to what a sealed job can find by its seal's roots. It hashes each of them.
+func (h *importer) addLent(ctx context.Context, e *earlier) {
+	hashed := map[lent]int{} // each with a file that it may be
+	for file, some := range h.lent.files {
+		for _, from := range some {
+			hashed[from] = file
+		}
 	}
-	e, hashed := &earlier{job: h.job, out: h.out}, map[lent]bool{}
-	_ = h.store.Each(len(h.job.Files), func(fsys disk.FS, file int) error {
-		for _, from := range h.lent.files[file] {
-			info, there, _ := presentIn(fsys, from.path())
+	all := slices.Collect(maps.Keys(hashed))
+	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
+		if info, there, _ := presentIn(fsys, all[n].path()); there {
+			roots := h.hashAnew(ctx, hashed[all[n]], all[n].path(), info.Size)
 			h.mu.Lock()
-			known := hashed[from]
-			hashed[from] = true
-			h.mu.Unlock()
-			if !there || known {
-				continue
-			}
-			roots := h.hashAnew(ctx, file, from.path(), info.Size)
-			h.mu.Lock()
+			defer h.mu.Unlock()
 			for nth, root := range roots {
 				e.leads = append(e.leads, lead{keyOf(root), int32(len(e.names)), int32(nth)})
 			}
-			if e.names = append(e.names, from.name); !slices.Contains(e.folders, from.root) {
-				e.folders = append(e.folders, from.root)
-			}
-			h.mu.Unlock()
+			e.lentFrom[int32(len(e.names))], e.names = all[n].root, append(e.names, all[n].name)
 		}
 		return ctx.Err()
 	})
-	slices.SortFunc(e.leads, func(a, b lead) int { return cmp.Compare(a.key, b.key) })
-	if own == nil {
-		own = &earlier{job: h.job}
-	}
-	return either{own, e}
-}
-
-// either looks in the output's own copies, and then in the lent files.
-type either struct {
-	depot.Earlier
-	lent *earlier
-}
-
-func (e either) Has(piece int, roots []dataset.Hash) bool {
-	own, lent := e.Earlier.Has(piece, roots), e.lent.Has(piece, roots) // each takes note of the roots
-	return own || lent
-}
-
-func (e either) Read(piece int, buf []byte) ([]dataset.Extent, error) {
-	found, err := e.Earlier.Read(piece, buf)
-	if _, mayHave := e.lent.sealed.Load(piece); err != nil || !mayHave {
-		return found, err
-	}
-	other := make([]byte, len(buf))
-	more, _ := e.lent.Read(piece, other) // an outage of a lent folder must not hold up the sync
-	for _, extent := range more {
-		if !slices.Contains(found, extent) {
-			found = append(found, extent)
-			copy(extent.Of(buf), extent.Of(other))
-		}
-	}
-	slices.SortFunc(found, func(a, b dataset.Extent) int { return a.At - b.At })
-	return found, nil
 }

@@ -33,7 +33,7 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 	var made []dataset.Extent
 	for n, e := range extents {
 		part := data[e.At-offset:][:e.Size]
-		if stored != nil && stored[n].Done && bytes.Equal(stored[n].Into, part) {
+		if stored != nil && stored[n].Done && bytes.Equal(stored[n].Into, part) && !t.isMistimedLink(fsys, e.File) {
 			t.changed(e.File)
 			continue
 		}
@@ -56,6 +56,15 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 		}
 	}
 	return nil
+}
+
+// isMistimedLink reports whether a staged file is a kept version's too, and has that one's time. A twin can leave such a file.
+func (t *files) isMistimedLink(fsys disk.FS, file int) bool {
+	if t.lastCopy() == t.out {
+		return false
+	}
+	info, _, _ := disk.Stat(fsys, t.stagedName(file))
+	return info.Links > 1 && !hasTime(info, t.layout.Files[file])
 }
 
 // fill writes the bytes of some new files. A disk lays files out in the order of their first writes, so packs take turns
