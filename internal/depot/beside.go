@@ -59,14 +59,6 @@ func (d *Depot) Root(r *Reading, data []byte) (dataset.Hash, digest.Part) {
 	return d.job.Hash(r.Piece, data)
 }
 
-// noteBeside follows a Reading that has left files unread. Should one of those prove damaged, the files that were bought are not bought again. The lock is held.
-func (d *Depot) noteBeside(r *Reading, root dataset.Hash, roots []dataset.Hash) {
-	if job.JoinRoots(roots) == root && !d.earlier.Refuses(r.Piece, root) {
-		d.beside[r.Piece] = besideClaims{root, r.unread}
-		d.keepMembers(r.Piece, EncodeMembers(d.job, roots))
-	}
-}
-
 // Unread returns what PutUnread needs for a piece whose bytes come from such a Reading, and otherwise nil.
 func (d *Depot) Unread(p step.Held) []dataset.Hash {
 	d.mu.Lock()

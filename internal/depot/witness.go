@@ -297,8 +297,8 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads [
 		roots = d.rootsOf(r, data)
 	}
 	d.mu.Lock()
-	if r.unread != nil {
-		d.noteBeside(r, root, roots)
+	if r.unread != nil && !d.earlier.Refuses(r.Piece, root) {
+		d.beside[r.Piece] = besideClaims{root, r.unread}
 	}
 	for i := range r.extents {
 		r.extents[i].witnessed = r.extents[i].Size
