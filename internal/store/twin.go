@@ -82,6 +82,8 @@ func BuildTwin(fsys disk.FS, out string, plan TwinPlan) (Relinks, error) {
 
 func (b *twinBuilder) build(r *receipt) (err error) {
 	h, plan := b.home, b.plan
+	b.fs, b.release = disk.Keeping(h.fs)
+	defer b.release()
 	defer disk.RemoveAll(h.fs, b.top)
 	if err := cmp.Or(disk.RemoveAll(h.fs, b.top), plan.Step()); err != nil {
 		return err
@@ -112,6 +114,7 @@ func (b *twinBuilder) build(r *receipt) (err error) {
 // step follows the work on one entry.
 func (b *twinBuilder) step() error {
 	if b.entries++; b.entries%(twinSyncFiles/16) == 0 {
+		b.release()
 		return b.plan.Step()
 	}
 	return nil
@@ -129,6 +132,7 @@ type twinBuilder struct {
 	unsynced  []string // files. A name that a power cut takes is only a file that the twin lacks
 	bytes     int64    // copied since the last sync
 	relinked  changeLog
+	release   func() // closes the folders that fs keeps open
 }
 
 func (b *twinBuilder) add(name string, e entry) error {
