@@ -25,7 +25,7 @@ Suppose that some peer that runs this program gets a quorum for a false root, an
 1. Until then every quorum was true. So a member that is not faulty has been sure only of true roots, and has signed, vouched and testified only to the truth.
 2. A peer that was struck for two roots has signed a false one, so it is faulty.
 3. Any other struck peer has signed a root, or a leaf, that differs from the one under a root that has a quorum. `reviewConviction` makes that comparison, from the signed root or from bytes that it has just hashed.
-   `strikeConvicts` then asks the ledger whether that root has a quorum in this run. That quorum was true, so the peer is faulty. The judge's own reads play no part:
+   It notes that root, and `strikeConvicts` then asks the ledger whether that very root has a quorum in this run. That quorum was true, so the peer is faulty. The judge's own reads play no part:
    a conviction that rests on a bad read is never upheld by a true root, and a read that `--overdraft` lets stand has no quorum.
 4. Each voter for the false root is faulty, by step 1.
 5. The voters that are counted are not struck, so the two sets are disjoint. They have more than ℓ members together, all faulty. That contradicts the assumption.
@@ -43,6 +43,7 @@ No rule can tell these nights from the one that the switch makes cheap, since a 
 
 So that word goes wherever the trust does. It is part of the job's ID, so a member without the switch takes no vote from one with it. It is part of the evidence of each fact that a quorum settles, whether or not
 this peer struck anybody, because its voters may have. A later job without the switch keeps the member's own reads, and votes on everything again.
+It is part of each read's evidence too, and a job with the switch casts no vote on a read without it.
 
 ## The review's mends, one by one
 
@@ -78,6 +79,43 @@ All that time it read at the vault's full rate, as deep as if the convicts were 
 
 Together they gave 17.7 shares in 1.57 floors. Only the first bears on the bill. The others were not timed one by one, as a run of 800 takes a whole machine.
 
+## What the review and the simulator found
+
+A model reviewer that wrote none of the code found the counting sound, and proposed two attacks.
+
+- **Reads from before the switch voted under it.** Members read through a stale cache, and the job fails. The operator removes the cache, truthfully adds the switch, and runs again. The saved reads were cast as votes, although the
+  declaration does not cover them. A test with five members reproduced the wrong copy. Such reads are now kept, and cast no vote, like a read that names no reader.
+- **An upheld conviction did not name the root that upheld it.** If the sure root of that piece were replaced with no pardon, an honest member could be struck. We found no such path, but the strike now compares the two roots, so the argument no longer depends on that.
+
+The first 2,500 drawn nights gave no wrong copy, but broke two of the simulator's checks. Both seeds replay only with the swarm of d04dfc9a.
+
+- Seed 183694168113329: strikes completed a quorum just before a misled member's own read of that piece came in. The member took the quorum's root, and yet stored the read, unsettled, and counted it as its own. A read is now held against the quorum that it uncovers.
+- Seed 171137383577574: a member found itself misled, which unsettled its reads, and a question that was still open then bought a saved chunk again. That needs no strike. A misled member now drops its questions.
+
+## Without the switch
+
+The default rule reads less than it did, but is no faster. Members that had finished their own reads took the wait for slower readers as a stall, and spent all their credit on guesses.
+Once liars have been convicted, a member now counts no stall while more than ℓ others are still signing. Among 800 real processes on 32 cores, one run each:
+
+| Code | Worst member's shares | Floors | Processors busy | Core-seconds for each honest member |
+|---|--:|--:|--:|--:|
+| 037c4c77 | 131.1 | 3.21 | 96% | 10.2 |
+| With that change, and the cheaper surveys and signatures | 114.0 | 3.27 | 92% | 9.7 |
+
+The goal of 2 floors is missed. A floor is 83 s. The vault's throttle alone takes 1.1 floors for those reads, and the worst member's downlink carries 1.7 copies, so no less than 1.7 is possible with today's messages.
+
+| Phase, in the second run | First | Median | Last |
+|---|--:|--:|--:|
+| All 300 liars are convicted | | 25 s | by 40 s |
+| A member has made its reads | | 105 s | about 160 s |
+| It holds half of the pieces | 95 s | 104 s | 123 s |
+| It holds 85% | 145 s | 160 s | 207 s |
+| It is done | about 220 s | 265 s | 273 s |
+
+Every piece waits for the slowest of about 105 readers, and on this machine each process has a twenty-fifth of a core. An honest member spends 33% of its time on gossip, half of that on signatures, and 2% on surveys, which were 8%.
+The liars take a quarter of the machine, for surveys and visits. The last 15% of the pieces take 105 s, although few new claims are signed then, and members differ by 700 in the pieces that they have quorums for.
+So some claims reach some members very late. We did not find out why. The pacing of signers and the one-minute wait for a note that was asked for are the first things to look at.
+
 ## What it does not gain
 
 Liars that stay silent are never caught, and cost what they did. With s of 300 struck, a piece needs 301 − s voters, so nothing is saved until about 180 are.
@@ -85,4 +123,4 @@ Followers take no evidence, and so strike nobody. They wait for the endorsed lis
 
 ## Tests
 
-`planted/strikes_test.go` plants fourteen mistakes, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.
+`planted/strikes_test.go` plants fifteen mistakes in this rule, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.

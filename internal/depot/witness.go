@@ -78,6 +78,7 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 	why, marks := w.common, d.Marks()
 	hashed := j.Files[file].Checksum.Trusted()
 	why.Kind, why.At, why.Exposed = kind, at, marks.Exposed
+	why.ExactReads = j.Declaration.ExactReads
 	why.Guarded = !j.Unguarded(file) && !(j.LeftToReader(file) && why.Seal == 0)
 	if kind == facts.Read || kind == facts.Unopposed {
 		why.Reader = w.terms.Self
@@ -87,7 +88,6 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 		why.Guessed = marks.Guessed && hashed && kind == facts.Told
 	}
 	if kind == facts.Voted || kind == facts.Unopposed {
-		why.ExactReads = j.Declaration.ExactReads
 		if why.Liars = j.Declaration.Liars; w.risky || marks.Risky {
 			why.Risk, why.OrdersKnown = j.Declaration.Risk, j.TrustOrders
 		}

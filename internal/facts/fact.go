@@ -73,7 +73,7 @@ type Evidence struct {
 	Liars, Risk float64
 	// OrdersKnown means that liars may have known the reader orders, and so have chosen their places in the quorum.
 	OrdersKnown bool
-	// ExactReads means that convicts may have lowered the quorum, which only the operator's --exact-reads allows.
+	// ExactReads means that the job had --exact-reads. A read was then declared to be true, and convicts may have lowered a quorum.
 	ExactReads bool
 	// SeedUnproven means that the record of an earlier release cannot show whether the orders were known.
 	SeedUnproven bool

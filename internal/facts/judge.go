@@ -164,7 +164,7 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		return v
 	}
 	enough := j.suffices(why)
-	v.Own = why.Kind == Read && j.isSelf(why.Reader) && (rel >= changed || c.proved)
+	v.Own = why.Kind == Read && (j.isOwnVote(why) && rel >= changed || j.isSelf(why.Reader) && c.proved)
 	if c.proved { // the direct rule still wants a read
 		if why.Kind == Read || j.job.Rule != job.Direct {
 			v.Standing, v.Confirmed = Settled, true
@@ -216,7 +216,7 @@ func (j *Judge) suffices(why *Evidence) bool {
 	declared := j.job.Declaration
 	switch why.Kind {
 	case Read:
-		return !Signs(j.job) || j.isSelf(why.Reader)
+		return !Signs(j.job) || j.isOwnVote(why)
 	case Told, Summed, Sealed: // where the last two are proof, they are not weighed
 		return why.Kind != Summed && Credulous(j.job) // a seal's word is as good as a peer's, and a weak checksum's is not
 	case Voted, Unopposed:
@@ -224,9 +224,15 @@ func (j *Judge) suffices(why *Evidence) bool {
 			return true
 		}
 		return Signs(j.job) && !why.Forgeable && why.Liars >= declared.Liars && why.Risk <= declared.Risk && (declared.ExactReads || !why.ExactReads) &&
-			(j.job.TrustOrders || !why.OrdersKnown && !why.SeedUnproven) && (why.Kind == Voted || j.isSelf(why.Reader))
+			(j.job.TrustOrders || !why.OrdersKnown && !why.SeedUnproven) && (why.Kind == Voted || j.isOwnVote(why))
 	}
 	return false
+}
+
+// isOwnVote reports whether this member may cast a read as its vote. --exact-reads says nothing of
+// the reads of a job without it, which may have come through the very cache that has since been removed.
+func (j *Judge) isOwnVote(why *Evidence) bool {
+	return j.isSelf(why.Reader) && (why.ExactReads || !j.job.Declaration.ExactReads || !Signs(j.job))
 }
 
 // isSelf reports whether this member made a read. It may have had another name or another key then, but not both.

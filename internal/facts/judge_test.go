@@ -44,6 +44,7 @@ func about(sum dataset.Checksum, why Evidence) Fact {
 func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 	var none dataset.Checksum
 	crash, quorum, direct, hashed := jobOf(t, job.Crash, none), jobOf(t, job.Quorum, none), jobOf(t, job.Direct, none), jobOf(t, job.Checksum, hash)
+	exact := jobOf(t, job.Quorum, none, func(s *job.Spec) { s.Declaration.ExactReads = true })
 	read := func(by Reader) Fact { return about(none, Evidence{Kind: Read, Reader: by}) }
 	voted := func(change func(*Evidence)) []Fact {
 		why := Evidence{Kind: Voted, Job: 7, Liars: 0.2, Risk: 1e-9}
@@ -68,6 +69,8 @@ func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 		"an own read":                      {job: quorum, facts: []Fact{read(self)}, want: awaitsVotes},
 		"an own read under an old key":     {job: quorum, facts: []Fact{read(Reader{"p0", 99})}, want: awaitsVotes},
 		"an own read under an old name":    {job: quorum, facts: []Fact{read(Reader{"old", 10})}, want: awaitsVotes},
+		"a read from before --exact-reads": {job: exact, facts: []Fact{read(self)}, want: held},
+		"a read under --exact-reads":       {job: exact, facts: []Fact{about(none, Evidence{Kind: Read, Reader: self, ExactReads: true})}, want: awaitsVotes},
 		"another member's read":            {job: quorum, facts: []Fact{read(other)}, want: held},
 		"its key under this member's name": {job: quorum, facts: []Fact{read(Reader{"p0", 11})}, want: held},
 		"nobody's read":                    {job: quorum, facts: []Fact{read(Reader{})}, want: held},

@@ -25,7 +25,7 @@ var inStrikes = []mutant{
 		strikeRule, "the rule says false"},
 	{"a strike that prompts no new look", "ledger/settle.go", "int32(l.struckCount)\n", "int32(0)\n",
 		strikeRule, "the rule says true"},
-	{"a strike on the judge's own read", "protocol/verify/strikes.go", "(!ok || s.hasQuorum(i))", "(!ok || s.sure.Has(i))",
+	{"a strike on the judge's own read", "protocol/verify/strikes.go", "(!ok || s.hasQuorum(i) &&", "(!ok || s.sure.Has(i) &&",
 		"protocol/verify.TestOnlyAQuorumAgainstAConvictStrikesIt", "struck: true"},
 	{"every convict struck at once", "protocol/verify/evidence.go", "\ts.alarmed = true\n\ts.caught()\n", "\ts.alarmed = true\n\ts.ledger.Strike(peer)\n\ts.caught()\n",
 		exactNights, "has struck peer"},
@@ -37,6 +37,8 @@ var inStrikes = []mutant{
 		"sim.TestHostileFollowersDoNotHoldUpTrustedMembers", "more than it should take"},
 	{"lowered quorums that a later job inherits", "facts/judge.go", " && (declared.ExactReads || !why.ExactReads)", "",
 		inherited, "exact_reads,_then_not"},
+	{"a read without --exact-reads that votes in a job with it", "facts/judge.go", "(why.ExactReads || !j.job.Declaration.ExactReads || !Signs(j.job))", "true",
+		"fleettest.TestReadsFromBeforeExactReadsCastNoVote", "without an exact copy"},
 	{"evidence that leaves out --exact-reads", "depot/witness.go", "why.ExactReads = j.Declaration.ExactReads", "",
 		inherited, "exact_reads,_then_not"},
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"mete/internal/adversary"
 	"mete/internal/job"
@@ -24,5 +25,21 @@ func TestHostileFollowersDoNotHoldUpTrustedMembers(t *testing.T) {
 				t.Error("that is more than it should take")
 			}
 		})
+	}
+}
+
+// The honest members are gone, and the liars give a latecomer a forgery. Only the finished followers, which are away at first, can prove the true piece.
+func TestAFollowerWithAForgedPieceAsksItsJoinAddresses(t *testing.T) {
+	t.Parallel()
+	const late = 12
+	for seed, attack := range []string{"aim", "forge-all", "aim", "forge-all"} {
+		c := Quiet(uint64(seed+1), job.Checksum, 7, 140)
+		c.Followers, c.Join, c.Limit = 6, true, 5*time.Minute
+		c.Liars, c.Attacks, c.Stays = []int{5, 6}, []string{attack}, first(c.nodes())
+		c.Faults = []Fault{{Kind: Kill, At: 2 * time.Minute, For: Forever, Peers: first(5)}, {Kind: Kill, For: 3 * time.Minute, Peers: []int{late}},
+			{Kind: Kill, At: 2 * time.Minute, For: 90 * time.Second, Peers: first(late)[c.Peers:]}}
+		if r := nobodyStranded(t, c); r.Peers[late].Done == 0 {
+			t.Errorf("seed %d: the late follower never finished", c.Seed)
+		}
 	}
 }

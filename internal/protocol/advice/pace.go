@@ -3,6 +3,8 @@ package advice
 import (
 	"slices"
 	"time"
+
+	"mete/internal/job"
 )
 
 // crossing is how many round trips a piece or a claim takes to cross the fleet: on
@@ -71,10 +73,10 @@ func (a *Advisor) countArrivals() {
 	a.gathering = heard < k && (a.outage || time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately)
 }
 
-// teamsAtWork reports whether this peer is in no team, and some honest member of one is still signing.
-// It would be reading now if it had a team, so it has not stalled.
+// teamsAtWork reports whether this peer only waits for readers that have more to read, as some honest member is still signing.
+// That is so if it is in no team, or if liars have been convicted and the others read in their place. It has not stalled then.
 func (a *Advisor) teamsAtWork() bool {
-	if a.View.Order.Spared(a.self, a.View.Pieces()) == 0 {
+	if a.View.Order.Spared(a.self, a.View.Pieces()) == 0 && (a.job.Rule != job.Quorum || a.View.Ledger.Convicts() == 0) {
 		return false
 	}
 	signing := 0

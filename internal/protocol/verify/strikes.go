@@ -17,7 +17,7 @@ func (v *View) Grounds(peer int) (piece int, ok bool) {
 	return piece, true
 }
 
-// strikeConvicts strikes those whose conviction was upheld by a root that has a quorum.
+// strikeConvicts strikes those whose conviction was upheld by the very root that has a quorum.
 func (s *State) strikeConvicts() {
 	if !s.ledger.Strikes() {
 		return
@@ -27,7 +27,7 @@ func (s *State) strikeConvicts() {
 		if s.ledger.Struck(peer) || slice.Spent() {
 			continue
 		}
-		if i, ok := s.Grounds(peer); (!ok || s.hasQuorum(i)) && s.ledger.Strike(peer) {
+		if i, ok := s.Grounds(peer); (!ok || s.hasQuorum(i) && s.upheldBy[peer] == s.truth[i]) && s.ledger.Strike(peer) {
 			s.caught()
 		}
 	}

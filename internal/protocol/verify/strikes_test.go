@@ -68,3 +68,28 @@ func TestVictimsThatTheVaultPicksWinTheLiarsNothing(t *testing.T) {
 		}
 	}
 }
+
+// Strikes complete a quorum with no new vote, and the sweep that would notice comes a tick later.
+func TestAnOwnReadIsHeldAgainstAQuorumThatStrikesHaveJustCompleted(t *testing.T) {
+	c := Config(job.Quorum, 21, 10, 2)
+	c.Declaration.ExactReads = true
+	p := NewStage(c).NewPeer(0).Start()
+	for peer := 1; peer <= 20; peer++ {
+		sign := func(v Version) wire.Claims {
+			return *p.Notary(peer).SignClaims(0, []wire.Claim{{Piece: 1, Root: p.Root(1, v)}})
+		}
+		if peer <= 10 {
+			p.Vouch(peer, 0, True)
+		} else {
+			p.Note(1, &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{sign(Forged), sign(Other)}})
+		}
+	}
+	if p.Do(p.State.Tick); p.State.Sure(0) || !p.State.Ledger.Struck(20) {
+		t.Fatal("the strikes should be made, and the sweep should be yet to come")
+	}
+	own := p.Copy(0, Forged)
+	p.Do(func() { p.State.Read(step.PieceRead{Piece: 0, Root: own.Root(), Data: own.Data()}) })
+	if p.State.Own(0) || p.State.Truth(0) != p.Root(0, True) {
+		t.Error("the peer counts a read that the quorum contradicts as its own")
+	}
+}
