@@ -4,7 +4,7 @@ package planted
 var inFacts = []mutant{
 	{"the facts of a quorum dropped", "depot/witness.go", "\t\treturn facts.Voted\n", "\t\treturn 0\n",
 		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
-	{"the facts of own reads dropped", "pipeline/vault_piece.go", "if v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {", "if r.Unproved() {",
+	{"the facts of own reads dropped", "depot/witness.go", "(reads []facts.Fact) {\n\tw := &d.witness\n\tif w.log == nil {", "(reads []facts.Fact) {\n\tw := &d.witness\n\tif true {",
 		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
 	{"facts that are not synced with the journal", "depot/witness.go", "\td.SyncFirst(d.syncFacts)\n", "",
 		"replica.TestSavedPiecesOutlastAJobThatHadNotSettledThem", "saved bytes"},

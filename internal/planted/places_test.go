@@ -14,7 +14,7 @@ var inPlaces = []mutant{
 		"sim.TestMostBytesStayInTheirRack", "that is more than"},
 	{"no ring joins the racks", "protocol/swarm/layout.go", "for d := place.SameZone;", "for d := place.SameSite;",
 		"sim.TestMostBytesStayInTheirRack", "that is more than"},
-	{"another rack is asked for what this one offers", "protocol/swarm/pick.go", "case place.SameZone, place.SameSite:", "case place.SameSite:",
+	{"another rack is asked for what this one offers", "protocol/swarm/pick.go", "if l.distance > place.SameRack { // near", "if l.distance > place.SameZone { // near",
 		"sim.TestBytesStayInTheirRackThoughItsUplinkHasRoom", "that is more than"},
 	{"the near rings end with the rack", "protocol/swarm/layout.go", "append(near, rest...)", "near",
 		"sim.TestTheLastPeerOfARackKeepsUp", "that is more than"},

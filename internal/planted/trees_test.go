@@ -8,7 +8,7 @@ var inTrees = []mutant{
 		"store.TestANewTimeNeverReachesAnOlderVersion", "not the source's"},
 	{"a new time hides a user's edit", "store/times.go", "e.Modified = now.Modified; e.Changed == info.Changed {", "e.Modified = now.Modified; true {",
 		"store.TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers", "files in doubt"},
-	{"the files of a pack are not synced", "store/pack.go", "\t\tt.changed(file)\n", "",
+	{"the files of a pack are not synced", "store/pack.go", "\t\tt.changed(e.File)\n\t}\n\treturn nil", "\t}\n\treturn nil",
 		"store.TestASavedPackSurvivesAPowerCut", "fetched again"},
 	{"a file is taken for the one that it replaces", "store/grants.go", "markOf(info) == mark && ", "",
 		"store.TestALinkedFileTakesTheAccessOfOneThatHasReplacedItSince", "mode"},
