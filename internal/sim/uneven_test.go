@@ -109,3 +109,12 @@ func TestAThinUplinkIsRememberedAndWrongMemoriesFade(t *testing.T) {
 	c.Speeds = map[int]step.Speeds{0: found, 1: {Down: c.LinkRate / 10}, 2: {Down: 10 * c.LinkRate}}
 	within(t, "floors, once the links have changed", run(t, c).OverFloor(), 1.25)
 }
+
+// One link of this night carries 179 bytes a second. While the backstop had closed that peer's swarm, the swarm kept dialling,
+// and the callees' greetings filled the link for ever. Abandoned visits still cost it four floors, so it gets more time than was drawn.
+func TestASwarmThatIsClosedDoesNotFillTheLinkWithGreetings(t *testing.T) {
+	t.Parallel()
+	c := DrawUneven(7301208, 0)
+	c.Limit *= 10
+	run(t, c)
+}
