@@ -26,3 +26,76 @@ Five of those have a rule of their own, and the self-test catches all 113 plante
 | 2f3d3819 and 73d03d89 | Accepted. Bytes from the vault count as gain only while they flow, so a stalled version is still given up. Neither commit adds a test |
 | 05865751 | Accepted. Its one changed row is stricter, and it adds another. The rule for a starved machine has no test of its own |
 | `stopAt` in the tests of `publish` | Accepted. The assertions are the same, and the test's premise that two uploads are complete is now true |
+| The audit's meter of a path | Written by the tester, and accepted by a second model. mete reads a path 1 MiB at a time, and the meter counted a chunk that straddles two calls twice |
+| P111 to P118 of the design's promises, and the tests of the rewritten manual | Accepted. The README's nightly test is stricter, and each deleted test has an heir that does more |
+
+## What was found in mete
+
+| Fault | Found by | Outcome |
+|---|---|---|
+| **A wrong copy.** A vault kept a file's ETag across two sealed releases, and the second sync was cut short. A `get` with no usable seal then published a blend of the two. a45b5564 does so too | Seed 555267011 | Mended in 0af08ce3 |
+| **A hang.** A late follower linked only to two lying members, and never called the finished followers that its `--join` named | Variant 731168 of the audit, in 4 runs of 4 | Mended in df067ed2, and passed twice |
+| Rot that the last pass found in one small file cost its whole pack | Seeds 555267069 and 556455056 | Mended in b440950a |
+| **Saved pieces were bought again.** A release added a duplicate of a file that had one rotten piece. The job called the duplicate's sound pieces saved, and was killed. The next job kept none of them | Seed 560630092 | Open when this was written |
+| A slow request was repeated, though its answer had arrived | Variant 731193, once, under a load of 700 | The rule for repeats has changed since, and the seed passed on df067ed2 |
+| The design said that any damage voids all checks, but a repair's `done` rests on older ones | Seed 556455082 | The page was wrong, and a45b5564 documents what mete does |
+| One `get` stopped as if it had had a signal, though the check sent none | Seed 556455011 | Not traced. The code has no other path to that message, and other programs shared the machine |
+
+## Where the checks were wrong
+
+A second model read the first three corrections, which are to the old modes.
+
+| Seed or check | Error | Correction |
+|---|---|---|
+| 554491086 | A hook could not start for want of descriptors, and so rightly ran again after a rollback | The judge allows that only in a starved process whose hook failed on other data |
+| 556455001 | An `--exclude` that matches a folder now leaves it out, on purpose | The check's selections follow that rule |
+| 558332076 | A run was killed between its switch and its event, so the recorder could not name the hook's version | The recorder hashes the hook's path |
+| 556455002, in the new mode | A check was 4.4 s old at `done` under `--fresh 4s`, since putting the copy in place took a second | The age is taken when the last piece has come |
+| 556455082, in the new mode | The judge held a repair's `done` against rot in other files | It does so again from the next job on |
+| advised-gunzip-hook-fails and alerts-miss-stale-node | They quote pages that were rewritten | They quote the new places |
+| datasets-share-room-and-jam | It could not tell if a twin had taken some of the free room first | A twin's room counts as free |
+| `bench/holds.sh` | bash forgot the status of a job whose process ID had been used again | Each job leaves a file when it succeeds |
+
+## Every run of the check of the promises
+
+The runs had two to four cores of a machine whose load was between 100 and 700.
+
+| Commit | Mode | From seed | Fleets | Exit | Why |
+|---|---|---|--:|--:|---|
+| 05865751 | Fixed | 554491000 | 51 | 1 | The judge's error about a hook |
+| 05865751 | All | 555267000 | 99 | 1 | The blend, and the pack |
+| 8dc3de2a | Managed | 556455000 | 23 | 1 | The pack, the stop with no signal, and three errors of the check |
+| 4d1597c3 | Fixed | 557541000 | 45 | **0** | |
+| 1c6bb72c | All | 558332000 | 73 | 1 | The recorder's error about a hook. P38 never came up |
+| c15426cc | Managed | 559799000 | 17 | 2 | One fleet was still gaining on a starved disk |
+| 54746e6c | Fixed | 560630000 | 26 | 1 | The duplicate. No night had a wrong checksum |
+
+## The other checks
+
+| Check | On 05865751 | Later |
+|---|---|---|
+| Classes E1 and E2, their controls, and pruning under `--keep 1` | All hold | All hold on 54746e6c, two of them once ported |
+| Parts A to D | 161 hold, three of them when run again with their tools or less load | 160 hold on 54746e6c, one of them once ported |
+| unfinished-releases-fill-memory, of those parts | Ran out of time | Ran out of time after 10 releases, at 182 MiB of the 256 allowed |
+| large-chunks-pass-memory-again, of those parts | 242 and 232 MiB | **291,** 232 and 252 MiB on 54746e6c, where the bound is 256 |
+| The faults of 991d55c; fleets that change; releases | 43; 17; 16, which is all | The same on 54746e6c |
+| The 97 bugs of 0790001 | 96 hold, and quorum-reads-many-shares shows | Not finished |
+| `cmd/audit/all.sh 731000`, with `AT_ONCE=90 PEERS=150` | **Failed.** 285 fleets and 197 of 200 variants passed | The three seeds passed singly after their mends. The whole was not run again |
+| `bench/holds.sh` | | Passed on 4d1597c3, with 66 jobs and 155 kills. An earlier run ended in the rig's error above |
+| The suite of stores, on a folder, MinIO, versitygw, Azurite and the Google stand-in | Passed | `checks/stores` passed on each of them on 4d1597c3 |
+| `checks/meddling`, of 15 nights a seed | | 60 of 60 seeds on 7d53ecfd, and 39 of 40 on 1c6bb72c. The other waited for a hook that had fallen behind, and the check no longer does |
+
+The patch adds the last two. `meddling` writes to, maps, swaps and rots an agent's versions and twin between nights, with rollbacks, holds, hooks and a full disk.
+It fails when rot is planted under `--fresh 24h`, as it should. The page in Chromium, the alerts, `stage --release`, the end of an age in `--keep`, `--upload-limit`,
+the figures of `--dry-run` and the README's steps on six nodes were each tried once, and worked.
+
+## `publish` beside rclone
+
+These are seconds for d1b396e6 on 32 quiet cores, in three runs of `bench/publish.sh`, with rclone 1.60 and 16 transfers. A time limit cut off each run's last check of the digest for the million files.
+
+| Files | First `publish` | `rclone copy` | Later `publish` | `rclone sync` |
+|---|--:|--:|--:|--:|
+| A million of 2 kB, from ext4 to tmpfs | 10.3–15.3 | 60.6–72.4 | **6.7–8.4** | 8.9–10.5 |
+| 200 of 4 MB, on one disk | **0.73–0.86** | 0.51–0.61 | 0.14–0.16 | 0.09–0.15 |
+
+The later `publish` was 1.2 to 1.5 times as fast as rclone, where the goal is 2. It kept fewer than three cores busy. The first `publish` of large files is slower than rclone, which syncs nothing to the disk.
