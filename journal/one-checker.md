@@ -123,3 +123,5 @@ A stamp that moves between two runs still costs a hash.
 | `TestTheLastPassBeginsBeforeTheDownloadEnds` | The same name | It feeds pieces one by one, as a checker rests while nothing arrives |
 | The planted "a pass that gives up keeps its checks" and "a pass rests while the download stalls" | "a check never lapses" and "a check lasts a pass too long" | Their code is gone |
 | `TestUpdatesWaitForTheClockSideBySide` | None | The record waits for no clock now |
+
+The rule of two passes and the use of change times were later [replaced](watched-checks.md).
