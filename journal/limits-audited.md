@@ -61,3 +61,25 @@ The list had 20 open bugs. Four became limits and three came back, so it has 19.
 
 Sixteen of the 19 need a fault, a liar, a very slow network, or a node or roster that comes late. Of the other three, one needs `--faults byzantine` with mirrors that were filled against the manual's advice, and one a hook that deletes the dataset's files, which the manual forbids.
 **Plain use can still meet the last, many-files-pass-memory.** No assumption has grown.
+
+## What stands in the way for memory
+
+One `get` copied 500,000 files, with a median of 100 bytes, from nginx into tmpfs. Each figure is the peak of one run on two busy cores. The earlier runs had a heap sampler, and the later ones were at 7eb74128.
+
+| Peak MiB | First sync, earlier | 1% changed, earlier | First sync | 1% changed |
+|---|--:|--:|--:|--:|
+| No seal | 248 | 295 | 245 | 280 |
+| With a seal | 282 | 435 | 277 | 415 |
+
+So a sealed release, which is what the guide recommends, is the worst case. A peak of 256 MiB allows about 185 MiB of live heap. In the earlier sealed run with changes, the live heap was about 230 MiB during the sync and 260 while the copy was put in place:
+
+| Live MiB | What |
+|--:|---|
+| 55 and 51 | The array of files, and their strings |
+| 15 | The seal's table, which the core keeps whole |
+| 13 to 29 | Receipts and grants, old and new |
+| 10, 9, 8 and 7 | The checker's tables, the import's leads, the core's record of each pack, and the layout |
+| About 4 each | Six more tables by file or by piece |
+
+Once the live heap passes 256 MiB, the collector may use the next step of 256, which probably explains the leap to over 400. No one table is the cause. Cutting the seal's table to short hashes, and dropping the leads once all pages have come,
+would save about 20 MiB of the 75 that are needed, so neither was built. The mend is a list of files that is not all in memory, and most packages index that array. Nothing was gained here.
