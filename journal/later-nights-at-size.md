@@ -31,7 +31,7 @@ On ext4 `get` has no twin, so its floor is 12. Bold figures miss the target, and
 
 ## With `--fresh 24h`
 
-These are single runs on three cores, two trials at once. The first figures are from the steps of the work, each after its night's last change, and there the rig met every target.
+These are single runs on three cores, two trials at once. The first figures are from the steps of the work, at a load of about 150, and met their targets. Those of appends, pages and renames are on XFS only.
 The others are one whole run with seed 8201, on ext4 and XFS, while the machine's load was above 400. That run exited with 1. No quiet machine was free for a whole run.
 
 | Night | Target; with no seal | With a seal | Under load | With no seal | Under load |
@@ -43,7 +43,9 @@ The others are one whole run with seed 8201, on ext4 and XFS, while the machine'
 | 2 files replaced | 1.2 | 0.6 | 0.8–0.9 | 0.5–0.6 | 0.7–**1.2** |
 | A tenth renamed | 1.0; 2.6 | 0.3 | 0.5–0.6 | 1.9 | 2.1–2.4 |
 
-Under that load three of eight first nights missed too. So did the default contract, on five of 16 first nights and eight later nights with no seal. It again met every later night with a seal.
+A second whole run, with seed 8301 at a load of 300, also missed: with a seal, overwrites took 1.7 and 3.7 s, and pages 3.4 and 5.8 s. The build that had taken 2.0 s for the pages then took 3.3, so the load is the likely cause.
+
+In the first whole run three of eight first nights missed too. So did the default contract, on five of 16 first nights and eight later nights with no seal. It again met every later night with a seal.
 
 ## Beside the rivals
 
