@@ -113,3 +113,59 @@ With 4ec1aaf5 a first night took 1.38 floors at the median, and the read-back en
 ## The third question
 
 Does all that hold on the large fleet, and how do a45b5564 and libtorrent fare on the same machines? Do the slow disks gain if they stop serving while their read-back is late?
+
+## The second table
+
+**This is 144 nodes and 3 GB,** since 192 machines could not be had again. The classes are the same, with 57, 30, 21, 24 and 12 nodes, and 70 are healthy in the faulty night. The data is new, in pieces of 480 kB.
+mete is c15426cc. Each night ran once, and **all 1,872 copies of all three programs were exact.** The agents now make a twin of the largest file before its first change.
+
+| | First night | 1% changed | 1% changed again | Rollback | First night with faults |
+|---|--:|--:|--:|--:|--:|
+| **The limit** | 48, 57, 96 | 23, 57, 57 | 23, 57, 57 | 23, 57, 57 | 53, 96, 96 |
+| Noticing | 0.8, 1.1, 1.2 | 1.5, 1.8, 1.9 | 0.8, 1.0, 1.4 | 0.8, 1.0, 1.1 | 1.2, 1.5, 1.7 |
+| Resolving | 1.0, 1.3, 1.6 | 1.7, 2.1, 2.4 | 1.1, 1.3, 2.3 | 23, 58, 59 | 1.6, 1.7, 2.1 |
+| Vault reads | 9.1, 11, 12 | 2.1, 5.2, 5.9 | 1.3, 3.1, 4.1 | None | 13, 42, 50 |
+| Exchange | 61, 70, 119 | 8.2, 8.7, 32 | 5.4, 5.8, 6.7 | None | 63, 114, 123 |
+| Read-back | 63, 91, 119 | 27, 62, 86 | 24, 59, 59 | 23, 58, 59 | 72, 114, 123 |
+| **Switch** | 63, 91, 119 | 27, 63, 86 | 24, 59, 60 | 23, 58, 59 | 72, 114, 123 |
+| Floors: median, slowest 1%, worst | **1.34, 1.85, 1.88** | 1.22, **1.50, 1.51** | 1.12, **1.27, 1.31** | 1.04, 1.12, 1.15 | 1.41, **2.09, 2.09** |
+| The goal, which bold figures miss | 1.25 | 1.25 | 1.25 | 1.25 | 1.5 |
+| Copies of the new data billed | 1.002 | 1.008 | 1.010 | 0 | 1.06 |
+| Other chunks billed, for seals and pointers | 1,868 | 1,070 | 980 | 1,177 | 1,912 |
+| A piece from a peer, ms: typical, slowest 1% | 160, 620 | 310, 1,500 | 260, 1,200 | | 160, 880 |
+| A piece from the vault, with its wait in the queue | 880, 5,900 | 310, 880 | 310, 740 | | 1,000, 5,000 |
+| Storing a piece | 2.9, 310 | 2.9, 310 | 9.7, 260 | | 4.1, 310 |
+| Up to the 90% mark: on disk | 43% | 87% | 94% | 96% | 46% |
+| … sending | 26% | 0% | 0% | 0% | 23% |
+| … receiving | 21% | 0% | 0% | 0% | 18% |
+| … computing, with the tunnels | 3% | 1% | 1% | 0% | 5% |
+| … waiting for a neighbour's answer | 4% | 2% | 1% | 0% | 4% |
+| … waiting for anyone to offer a piece | 1% | 3% | 0% | 0% | 2% |
+| … waiting for word of the release | 1% | 5% | 2% | 2% | 2% |
+
+On a changed night the seals and pointers cost a third as much as the new data, so the whole bill is 1.34 to 1.37 copies of the change. A rollback reads its copy back while it resolves.
+
+The rivals ran afterwards on the same machines. Each cell has the floors of the median, the slowest 1% and the worst, and then the copies of the new data billed.
+
+| | First night | 1% changed | Rollback | First night with faults |
+|---|--:|--:|--:|--:|
+| mete | 1.34, 1.85, 1.88; 1.00 | 1.22, 1.50, 1.51; 1.01 | 1.04, 1.12, 1.15; 0 | 1.41, 2.09, 2.09; 1.06 |
+| a45b5564, with `--seal` | 1.61, 2.16, 2.17; 1.01 | 2.62, 4.62, 4.63; 1.18 | 2.93, 3.10, 3.20; 0 | 1.60, 2.34, 2.34; 1.09 |
+| libtorrent 2.0.8 | 1.15, 1.68, 1.72; 3.11 | 1.19, 1.67, 1.71; 12.6 | Not run | 1.21, 1.58, 1.58; 2.47 |
+
+**libtorrent is faster than mete on a first night,** and level on a changed one. It ran as one swarm with 16 neighbours and 12 readers of the vault. It does not encrypt, sync or read back, and it changes its only copy in place.
+It also serves from the page cache, which holds all of 3 GB but would not hold 40, and it may report done while much of the copy is still only there.
+
+**Why the last were last.** By the clock they are the slower machines. In floors, the worst of the first night is a fast node whose uplink was full for half of the night. The next two, and the worst
+of the faulty night, computed or were denied their processors for 43 to 75% of it. On the first changed night one slow disk took 86 s, most likely because its twin was not ready.
+
+## What stands in the way
+
+- **The uplinks have no slack.** Each node can send only what it receives, so the fleet meets its floors only if every uplink is full from the first second. The floor allows nothing for a start,
+  and full rate came after about 4 s in the first run, which is 0.12 of a fast node's floor. At 40 GB it would be 0.01.
+- **Serving reads the disk.** On a first night the fast nodes read 2.0 copies and the slow disks 1.3, since only 80 MiB stay in memory. On 48 machines the fast nodes' download fell from 78 to 57 MB/s
+  once the read-back filled their disks. A link's writer waits for the disk, and its messages wait with it. Reading ahead for it has not been tried.
+- **Slow disks serve what they cannot spare.** [A trial patch](performance/late-disks.patch) has a member ask to be spared while its read-back is late. In one run it took the slow disks from 1.39 to 1.34 floors
+  at the median, and from 1.67 to 1.54 at worst. The whole fleet went from 1.34 to 1.33. That is too near the noise to adopt without more runs.
+- **The processors of these machines.** A fast node has 69 core-seconds within its floor. mete takes 17, the tunnels and the rest 32, and the hosts withheld 9 to 14 on average, and far more from a few.
+- **A changed night is at the disk's limit,** and reads 1.02 to 1.09 copies. On the fast disks, 1 to 2 s of noticing and resolving are another 0.1 to 0.2 floors. Only `--fresh` can go below the floor, and it was not run here.
