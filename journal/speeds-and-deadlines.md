@@ -112,16 +112,87 @@ Four of the first 3,000 uneven nights ran past the simulator's usual limit of 15
 0.5 to 1.5 kB/s, and finished in 1.2 to 2.4 floors. The limit of an uneven night now adds two floors.
 After that, 1,800 new uneven nights and 2,000 ordinary ones kept every promise.
 
+## The second pass
+
+### Where the time went
+
+For each draw we recorded every link's use twice a second, and in the simulator when each piece was read, reached a fast node, and reached the
+worst node. Plain fleets lost about a second to starting up. The last nodes of the others were waiting, for these reasons.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| First copies had no priority on a thin uplink | Draw 111: a carrier got 1 of 20 Mbit/s, like each other link. Pieces read at 0.6 s reached it at 14.9 s. The pacer booked turns in order of arrival | The pacer keeps a queue, and chooses at each turn. A link yields only if all its pieces do |
+| A region's few fast nodes carried all its traffic | Draw 5008: the only carrier's downlink was full of imports, while its slow neighbours' uplinks were 70% idle | Carriers may be in any region, and a fast node with under four near equals asks far links for all that no near one offers |
+| Queues went unseen | Draw 5071: a queue of a second read as 0, since a far link made behind it took it for distance | Only near links count |
+| The middle generation starved | Draw 5098: it was served last, and could never catch up | A slower node waits only until it is as late as the latest |
+| Honest neighbours were muted at the start | A link that the rings replaced counted as a strike | Only a link that had stalled does |
+| Even fleets looked uneven | Bursts and waits for a processor read as speeds and queues, and exporters herded to one importer | Longer samples, queues less twice the ticks' lateness, and a move only to an importer twice as fast, in a small site |
+
+### What each change gained
+
+These are geometric means of simulated draws. Differences under 0.015 are noise, and more so on the 40 draws with regions.
+
+| Change | Before | After |
+|---|--:|--:|
+| The pacer's queue, draws 100 to 179 | 1.211 | 1.192 |
+| Asking far links, draws with regions | 1.365 | 1.305 |
+| Far carriers, likewise | 1.378 | 1.365 |
+| No strike for a replaced link, draws 5000 to 5079 | 1.234 | 1.223 |
+| Serving by lateness, likewise | 1.217 | 1.214 |
+| All, draws 100 to 179 | 1.224 | 1.183 |
+| All, draws with regions | 1.356 | 1.243 |
+
+On the draws with regions, the copies that enter each region from others rose from 1.03 to 1.24.
+
+These gained nothing, and were dropped: priority for first copies at the receiver; windows that the sender advertises (0.017 with six times the
+congestion window); a slow start for all windows; keeping a node's "full" mark for longer; taking a node that is not full to be as fast as the
+fastest (0.02 worse); more links for late nodes; pacing every uplink (0.05 worse); and asking far links for what near ones offer too.
+Regressing on random settings of up to 40 switches at once found only the largest effects, since a few stuck draws make most of the variance. Reading their traces found more.
+
+### Twenty new draws
+
+Seeds 8100 to 8119 ran once each, to the end, ten at a time on 32 cores. The virtual processors waited for their host for 15% of the processor time
+with this design, 29% with a45b5564 and 5% with libtorrent. Every copy was exact. libtorrent had its hashes for free, and every node could read the vault.
+
+| Worst node over the bound | Median | Ninth decile | Worst | Within 1.25 | Copies read |
+|---|--:|--:|--:|--:|--:|
+| The goal | 1.20 | 1.5 | 2.0 | 20 | 1.25 |
+| This design | **1.245** | 1.41 | 1.53 | 11 | 1.00 to 1.24 |
+| a45b5564 | 1.62 | 2.41 | 2.56 | 2 | 1.00 to 1.23 |
+| libtorrent | 1.53 | 2.31 | 2.55 | 6 | 1.44 to 19.2 |
+
+In the order of the seeds, this design took 1.21, 1.28, 1.52, 1.07, 1.41, 1.53, 1.11, 1.20, 1.24, 1.25, 1.10, 1.26, 1.14, 1.14, 1.29, 1.27, 1.31, 1.26, 1.20 and 1.23.
+**The median misses its goal.** a45b5564 was ahead only on 8112, by 0.01, and libtorrent on five draws, by up to 0.10.
+
+Three fleets of eight, with links of 0.9 to 5.5 Gbit/s and a floor of 5 s, took 1.10, 1.17 and **1.48**, where a45b5564 took 1.42, 1.17 and 1.31.
+Each is one run, stopped when the faster nodes were done. The third has capped connections, and its loss was not traced.
+
+With 1,000 simulated nodes, most of them followers, the three generations took 1.63, 1.19 and 1.12 floors at the median, and 2.58 at worst. With all word
+of speeds ignored they took 1.89, 1.21, 1.13 and 3.08. **With 10,000 nodes neither run reached 40 simulated seconds** in 37 minutes on shared cores.
+
+### A night that never finished
+
+Uneven night 7301208 has a link of 179 bytes a second. While the backstop had closed that peer's swarm, the swarm kept dialling, and the callees'
+greetings filled the link for ever. The core now refuses those dials. The night then ends in 4.7 floors, which is still past its drawn limit,
+because the answers to abandoned visits queue on the link.
+
+### The special cases, each alone
+
+| File | Without it | Verdict |
+|---|---|---|
+| `abreast.go` | Four peers at 25 Gbit/s took 3.78 to 3.93 s, against 3.33 to 3.46 | It stays |
+| `warm.go` | A dozen peers at 1.5 Gbit/s took 8.6 s either way, but their disks were not the limit | It stays until it is measured on a slow disk |
+| `takers.go` | Uneven draws gained 0.013 in one screening, and nothing in two other trials | It stays, as the only defence against leeches |
+| `haste.go` | Not measured | It stays |
+| `place.Map.Sparse` | Six members and 90 followers took 1.64 to 1.80 floors, against 1.29 | It stays, and has its planted bug again |
+
+The pacer's test was rewritten for its new interface, with twenty links that yield in place of one. Its bound on every wait became a bound on the next
+turn, and a check that no link waits once the limit is lifted.
+
 ## What is left
 
-1. Regions with few fast nodes. Slow members there have no carrier, so their unsent pieces do not count towards their deadline.
-2. A lone fast node that needs all its credit takes 1.4 to 1.7.
-3. `takers.go`, `abreast.go`, `warm.go` and `haste.go` remain. They deal with leeches, memory and timeouts, and not with
-   speed. The pacer could replace the takers' budget, by having a taker's pieces yield.
-4. Queues are judged by thresholds of 4 to 30 ms, which were never tried above 1 Gbit/s.
-
-## A planted bug that no longer bites
-
-"A lone member feeds its zone alone" switched off `place.Map.Sparse`. With this scheduler `TestAFewMembersFeedManyFollowers` passes without that rule, and so do the
-simulator's other tests of followers and zones. The planted bug was removed, and the test is unchanged. Nobody else has read that change. The next step is to measure
-the rule on real processes, and then either delete it or give it a test.
+1. Where uplinks are the bound, fast nodes get 70 to 80% of their downlinks, a thin uplink is held to 85%, and finding it takes a second. Such draws take 1.25 to 1.5.
+2. A lone fast node that needs every other uplink from the first moment takes 1.3 to 1.5. It learns its own speed only from what it is given.
+3. Starting up costs about a second of these 8 s floors, so plain fleets take 1.13 in the simulator.
+4. Fast followers add no links for speed.
+5. The simulator needs 90 s for the first 40 s of 1,000 nodes that queue, and has no single hot spot.
