@@ -33,7 +33,8 @@ nothing give up everything by the middle of the job. A member whose link is full
 **A hand-over is a transfer.** An accepted batch stays with an honest helper for as long as their link lasts and the helper is not suspect. A late helper hands it on, as it would its own reads.
 
 **One test comes before every second payment.** `WorthPayingTwice` holds once a wait has lasted as long as the rest of the job will, at the pace that the fleet has really kept.
-Starvation stretches both sides alike. The wait is at most `--patience`, and whatever the operator adds to the default is always waited. The test covers a repeated
+Starvation stretches both sides alike. The wait is at most the default patience of 8 s, and whatever the operator adds to that is always waited. A shorter patience
+does not shorten it: the audit once saw a starved peer with no patience ask again for chunks that the vault had served 3.7 s before. The test covers a repeated
 request, a read that is under way at a slow member, and a batch whose helper may have lied or restarted.
 
 **A link outlasts a hand-over** by 5 s, so that an acceptance is not lost. A batch whose link closes with no answer was then not accepted, and is taken back at once.
@@ -70,4 +71,5 @@ The test of digests passed 40 times in a row under the race detector.
 
 - A member that stalls for 2 s near the end still has its last reads taken over by the rule for stalls, as in a45b5564. That cost 0.6 and 1.7% in two of ten runs on slow disks.
 - A request that reads no chunk is repeated without this test, since it comes before the job. A starved fleet of 20 made about two such repeats a night.
+- A repeat can still cross an answer that the vault has just sent. The audit counts that against P14, which it can do only near the end of a job or after 8 s.
 - If every piece that is lacking hangs, nothing shows the fleet's pace, and the repeat waits for the whole patience.

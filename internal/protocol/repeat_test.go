@@ -20,6 +20,7 @@ func TestARequestIsRepeatedOnlyOnceItWouldHoldUpTheJob(t *testing.T) {
 		"late in a quick job":         {8 * time.Second, time.Second, 56, time.Second, true},
 		"late in a starved job":       {8 * time.Second, 5 * time.Second, 32, time.Second, false},
 		"past the patience":           {8 * time.Second, 5 * time.Second, 4, 9 * time.Second, true},
+		"the operator has none":       {0, 5 * time.Second, 4, 3 * time.Second, false},
 		"the operator has more of it": {time.Minute, time.Second, 56, 19 * time.Second, false},
 	} {
 		r := newRig(t, job.Crash, 64)

@@ -104,10 +104,10 @@ func (s *Swarm) bytesIn(pieces int) float64 {
 
 // WorthPayingTwice reports whether to give up waiting for a piece that may have been paid for. Once the wait has lasted as long as
 // the rest of the job will, that piece is likely to be the last. The rest is timed at the pace that the fleet has really kept, so
-// whatever slows everybody down stretches both sides alike. No wait is longer than the patience.
+// whatever slows everybody down stretches both sides alike. No wait is longer than the patience, and a short patience cuts none short.
 func (s *Swarm) WorthPayingTwice(waited time.Duration) bool {
 	rest := seconds(s.bytesIn(max(s.view.Pieces()-s.Furthest()-1, 0)), s.gained()/max(s.now, 1).Seconds())
-	return waited > min(rest+max(s.patience-usualPatience, 0), s.patience)
+	return waited > min(rest, usualPatience)+max(s.patience-usualPatience, 0)
 }
 
 // giveUpUnsent returns some pieces that have not left this member, and leaves them for another to read and send.
