@@ -67,6 +67,12 @@ and took the draws from 1.182 to 1.176. Leaving an unanswered batch with its hel
 `TestPlanIsBorneOut` then passed 20 times in a row with the vault starved as above, in 24 to 70 s a night. Under the crash rule every run read exactly 4,000 chunks.
 The test of digests passed 40 times in a row under the race detector.
 
+## A far region that held itself back
+
+In `far-from-the-vault` the far members' reads were behind, so they narrowed their pulls to leave the downlink to the vault. That wasted a quarter of the link for 14 s,
+since the way to the vault was the limit. They now stop after 2 s if the reads use under an eighth of the downlink. On busy cores two seeds went from 1.55 and 1.48 floors
+to 1.20 and 1.21, and the draws from 1.176 to 1.172.
+
 ## What is left
 
 - A member that stalls for 2 s near the end still has its last reads taken over by the rule for stalls, as in a45b5564. That cost 0.6 and 1.7% in two of ten runs on slow disks.

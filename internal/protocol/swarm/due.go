@@ -42,6 +42,12 @@ func (s *Swarm) measureReads(elapsed time.Duration) {
 	s.advice.Hold(s.backlogged())
 }
 
+// wantsRoom reports whether pulls should leave the downlink to the reads. If these have had it for a while and still use
+// little of it, then the way to the vault is what holds them back.
+func (r *reading) wantsRoom(downlink float64) bool {
+	return r.behind && (r.behindFor < 2*settleIn || 8*r.rate > downlink)
+}
+
 // outRate is the bytes a second at which this member can get reads out, or 0 if that is not known yet.
 func (s *Swarm) outRate() float64 {
 	return min(cmp.Or(s.reading.rate, s.sendRate()), cmp.Or(s.sendRate(), s.reading.rate))

@@ -87,7 +87,7 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	ranked := slices.ContainsFunc(s.links, func(l *link) bool { return s.asks(l) && s.outranked(l) })
 	v.uneven = v.uneven || ranked
 	v.feeding = slices.ContainsFunc(s.links, func(l *link) bool { return l.dependent && s.asks(l) }) && !s.view.Complete()
-	slow, behind := s.flow.Full() && slower(own, v.top), s.flow.Full() && s.reading.behind
+	slow, behind := s.flow.Full() && slower(own, v.top), s.flow.Full() && s.reading.wantsRoom(own)
 	// An equal that has room on its downlink, and yet falls behind, may be held back by this node's queue.
 	slow = slow || v.uneven && s.flow.Full() && slices.ContainsFunc(s.links, func(l *link) bool {
 		return !l.remote() && !l.full && s.asks(l) && 2*l.down > own && -l.stream.lead > s.view.Pieces()/32
