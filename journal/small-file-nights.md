@@ -51,6 +51,12 @@ Each gain is that of the phases which the change touches. The changes were not t
 - **Time.** The last pass cannot begin until the job has its pieces, 7 s in. To check the unchanged files from the moment that a release is seen would hide most of that.
 - **Under `--fresh`** about ten passes over all files remain, each of 0.2 to 1 processor second: the listing, the ID, the import, the survey, the grants, the receipt and the stamps. A night that follows the change alone needs a job that is derived from the last one.
 
+## A million files
+
+One agent under a seal, on a throttled ext4 disk, had a million files of up to 4 kB, with 1% changed. The machine's load was over 400, and the twin was not complete when the release came, so the night made its own links.
+The night took 279 s and 302 processor seconds, against a floor of 33 s. It bought 10,068 chunks for 10,000, read 5.4 GB, wrote 2.1 GB, and gave an exact copy.
+Its memory peaked at 753 MiB, and that of the first night at 500. a45b5564 was not run on that rig, but its `get` took [about 500 MiB](million-files.md), so the goal of no more memory is not met.
+
 ## The store is no smaller
 
 `replica`, `depot`, `store` and `facts` have about 19,200 lines, where a45b5564's first three had 14,970. This work added about 750.
@@ -74,6 +80,10 @@ Most of the growth since a45b5564 is in features that it lacked: the overrides, 
 - **Damage that only the last pass found cost its whole pack.** A pack's sound files are now spared after any damage, by the roots in the journal.
 
 Seed 7100016 of the test of the bill also failed, on earlier builds too. An old read that was restated for a new version kept its mark of being finished, so the unfinished pieces of that version were passed over.
+The same mark kept an import from looking for a file under other names, so the saved pieces of a duplicate of a damaged file were bought again (the outside check, seed 560630092).
+`TestTheSavedPiecesOfADuplicateOfADamagedFileAreNotBoughtAgain` showed that under the crash rule. The outside seed was not run again.
+
+Seed 7200811 fails, on earlier builds too, by one chunk. A peer had read that chunk in a piece of 16, which was then damaged, and the test's model assumes that no piece has more than 12. The test was left as it is.
 
 ## Tests that failed now and then
 

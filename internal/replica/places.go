@@ -210,8 +210,9 @@ func (h *importer) learn() error {
 		}
 		index.Add(file, some)
 		// A file is looked for under no other name if it was finished as it is, or has kept its hash, which may then be stale.
+		// A restated read shows neither, since it was finished under another name.
 		sum := some[0].File.Checksum
-		if same := k.judge.Same(file, some[0]); same && some[0].Why.Final || !k.judge.Related(file, some[0]) && sum.Known() && sum == j.Files[file].Checksum {
+		if same := k.judge.Same(file, some[0]); same && some[0].Why.Final && !some[0].Why.Guessed || !k.judge.Related(file, some[0]) && sum.Known() && sum == j.Files[file].Checksum {
 			accounted.Add(file)
 		}
 	})
