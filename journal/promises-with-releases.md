@@ -28,6 +28,8 @@ Five of those have a rule of their own, and the self-test catches all 113 plante
 | `stopAt` in the tests of `publish` | Accepted. The assertions are the same, and the test's premise that two uploads are complete is now true |
 | The audit's meter of a path | Written by the tester, and accepted by a second model. mete reads a path 1 MiB at a time, and the meter counted a chunk that straddles two calls twice |
 | P111 to P118 of the design's promises, and the tests of the rewritten manual | Accepted. The README's nightly test is stricter, and each deleted test has an heir that does more |
+| The new premises of `TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack` and `TestSyncResumesOnceThereIsSpace` | Accepted. Their assertions are the same |
+| The test of uneven seed 7301208, with ten times the drawn limit | Accepted only as an added test of an endless hang. That seed still misses its drawn limit |
 
 ## What was found in mete
 
@@ -39,6 +41,9 @@ Five of those have a rule of their own, and the self-test catches all 113 plante
 | **Saved pieces were bought again.** A release added a duplicate of a file that had one rotten piece. The job called the duplicate's sound pieces saved, and was killed. The next job kept none of them | Seed 560630092 | Open when this was written |
 | A slow request was repeated, though its answer had arrived | Variant 731193, once, under a load of 700 | The rule for repeats has changed since, and the seed passed on df067ed2 |
 | The design said that any damage voids all checks, but a repair's `done` rests on older ones | Seed 556455082 | The page was wrong, and a45b5564 documents what mete does |
+| **Wrong modification times.** A tree on S3 went back to its first version. One agent of eight switched to the right bytes with other times than the source's | Seed 560460069 | Not traced |
+| A `get` with `--timeout 1.15s` said after 5.3 s that it was stuck, and ended after 9.9 s | Seed 560460041 | Not traced. The machine's disk was saturated |
+| A peer read one chunk alone, and four seconds later read its whole piece, as it convicted a liar | Seed 561423037 | Not traced |
 | One `get` stopped as if it had had a signal, though the check sent none | Seed 556455011 | Not traced. The code has no other path to that message, and other programs shared the machine |
 
 ## Where the checks were wrong
@@ -69,6 +74,8 @@ The runs had two to four cores of a machine whose load was between 100 and 700.
 | 1c6bb72c | All | 558332000 | 73 | 1 | The recorder's error about a hook. P38 never came up |
 | c15426cc | Managed | 559799000 | 17 | 2 | One fleet was still gaining on a starved disk |
 | 54746e6c | Fixed | 560630000 | 26 | 1 | The duplicate. No night had a wrong checksum |
+| 54746e6c | All | 560460000 | 71 | 1 | The wrong times, and the late exit. No night had a wrong checksum |
+| df067ed2 | Fixed, for ten minutes | 561423000 | 18 | 1 | The chunk that was read twice |
 
 ## The other checks
 
@@ -78,8 +85,8 @@ The runs had two to four cores of a machine whose load was between 100 and 700.
 | Parts A to D | 161 hold, three of them when run again with their tools or less load | 160 hold on 54746e6c, one of them once ported |
 | unfinished-releases-fill-memory, of those parts | Ran out of time | Ran out of time after 10 releases, at 182 MiB of the 256 allowed |
 | large-chunks-pass-memory-again, of those parts | 242 and 232 MiB | **291,** 232 and 252 MiB on 54746e6c, where the bound is 256 |
-| The faults of 991d55c; fleets that change; releases | 43; 17; 16, which is all | The same on 54746e6c |
-| The 97 bugs of 0790001 | 96 hold, and quorum-reads-many-shares shows | Not finished |
+| The faults of 991d55c; fleets that change; releases | 43; 17; 16, which is all | The same on 54746e6c. On df067ed2 user-slow-disk-blames-vault **showed once** at the lowest priority, and held when run again |
+| The 97 bugs of 0790001 | 96 hold, and quorum-reads-many-shares shows | The same on 54746e6c |
 | `cmd/audit/all.sh 731000`, with `AT_ONCE=90 PEERS=150` | **Failed.** 285 fleets and 197 of 200 variants passed | The three seeds passed singly after their mends. The whole was not run again |
 | `bench/holds.sh` | | Passed on 4d1597c3, with 66 jobs and 155 kills. An earlier run ended in the rig's error above |
 | The suite of stores, on a folder, MinIO, versitygw, Azurite and the Google stand-in | Passed | `checks/stores` passed on each of them on 4d1597c3 |
