@@ -104,12 +104,12 @@ Once liars have been convicted, a member now counts no stall while more than ℓ
 
 The goal of 2 floors is missed. A floor is 83 s. The vault's throttle alone takes 1.1 floors for those reads, and the worst member's downlink carries 1.7 copies, so no less than 1.7 is possible with today's messages.
 
-| Phase, in the second run | First | Median | Last |
+| Phase in the second run, interpolated between samples | First | Median | Last |
 |---|--:|--:|--:|
 | All 300 liars are convicted | | 25 s | by 40 s |
 | A member has made its reads | | 105 s | about 160 s |
 | It holds half of the pieces | 95 s | 104 s | 123 s |
-| It holds 85% | 145 s | 160 s | 207 s |
+| It holds 85% | 140 s | 160 s | 207 s |
 | It is done | about 220 s | 265 s | 273 s |
 
 Every piece waits for the slowest of about 105 readers, and on this machine each process has a twenty-fifth of a core. An honest member spends 33% of its time on gossip, half of that on signatures, and 2% on surveys, which were 8%.
@@ -124,3 +124,6 @@ Followers take no evidence, and so strike nobody. They wait for the endorsed lis
 ## Tests
 
 `planted/strikes_test.go` plants fifteen mistakes in this rule, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.
+
+After the last mend, `mete-lab sim --exact-reads --seed 1000000 --count 20000` was stopped at 13,637 nights, for want of time. All of them kept every promise, and in 9,951 of them some member struck a convict.
+The figure of 17.7 shares in 1.57 floors is one run from before the half quorum, on a host that took 12% of the processors. It has not been repeated on the final rule.
