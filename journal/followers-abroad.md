@@ -13,7 +13,7 @@ Followers could already fetch from other zones, but two things kept them from it
 ## The rule
 
 A follower whose neighbours run dry asks a member elsewhere for an address, and links to a follower in another zone. It asks that link for anything that no neighbour has,
-but only while the other end is ahead by a sixty-fourth of the data. If the vault sets the pace, no zone is ahead, and nothing more crosses. The gap between calls
+but only while the other end is ahead by a twelfth of the data. If the vault sets the pace, no zone is ahead, and nothing more crosses. The gap between calls
 is an eighth of the job's age, so a fleet that is evenly short of supply makes few.
 
 This replaced the rule for small zones, the rule for a fallen rate, and the faster ageing of far offers.
@@ -31,6 +31,21 @@ These are means of twelve simulated placements, in floors less 2 s.
 | As kept: only the leading link is asked, and the old rules are gone | 1.16 | 1.27 |
 
 Differences under 0.04 in the second column are noise. The newcomers' traffic between regions rose from 2.2 to 3.4 copies, of which the members' own two come first.
+
+## How large a lead must be
+
+The figures above are for a lead of a sixty-fourth. With it, `TestFollowersKeepTheirTrafficInTheirRackAndZone` failed: two zones that were supplied evenly drifted that far apart,
+and fetched from each other for no gain in time. These are six seeds of that test's fleet, and four of the fleet in `TestFollowersInAnUnderfedZoneFetchFromOtherZones`.
+
+| Lead | Even zones: copies into a zone | An underfed zone: floors |
+|---|--:|--:|
+| The old rules | 1.01 | Not run |
+| A sixty-fourth | 1.11 to 1.49 | 1.39 to 1.72 |
+| A sixteenth | 1.03 to 1.10 | 1.44 to 1.70 |
+| **A twelfth** | 1.03 to 1.05 | 1.52 to 1.69 |
+| A twenty-fourth, and an eighth of what is held | 1.03 to 1.05 | 1.54 to 1.85 |
+
+`hundred-newcomers` has not been run on real processes with a twelfth.
 
 ## Where the time goes now
 

@@ -79,3 +79,8 @@ to 1.20 and 1.21, and the draws from 1.176 to 1.172.
 - A request that reads no chunk is repeated without this test, since it comes before the job. A starved fleet of 20 made about two such repeats a night.
 - A repeat can still cross an answer that the vault has just sent. The audit counts that against P14, which it can do only near the end of a job or after 8 s.
 - If every piece that is lacking hangs, nothing shows the fleet's pace, and the repeat waits for the whole patience.
+
+## A busy member is not a stuck one
+
+The rule for stuck pieces first counted all the time between two ticks. In the simulator's `busy` night each peer waits 1.5 s for a processor, so every member took itself for stuck,
+and the fleet read 1.13 times a quiet night's reads. `TestALateFleetReadsNoMore` allows 1.06. A tick now adds at most its usual length to the wait, and that night reads 1.05.

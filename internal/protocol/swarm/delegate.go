@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -29,9 +30,9 @@ type favour struct {
 // delegate follows up the batches that are out, and hands out more.
 func (s *Swarm) delegate(elapsed time.Duration) {
 	r, horizon := &s.reading, s.horizon()
-	// Whatever the rates say, a wait is likely to go on for as long again.
+	// Whatever the rates say, a wait is likely to go on for as long again. This member's own waits for a processor do not count.
 	out := s.view.Progress().FromVault - int64(s.bytesIn(s.backlog()))
-	if r.stuck += elapsed; out > r.out+int64(s.bytesIn(1))/2 || s.advice.Unread()+s.backlog() == 0 {
+	if r.stuck += min(elapsed, step.TickEvery); out > r.out+int64(s.bytesIn(1))/2 || s.advice.Unread()+s.backlog() == 0 {
 		r.stuck, r.out = 0, out
 	}
 	due := max(s.due(0), r.stuck)
