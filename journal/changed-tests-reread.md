@@ -91,3 +91,14 @@ Each of these was renamed, merged or deleted in the commit beside it. A model te
 | `TestReadHashesAreTheSameInAFileAsInMemory` | 7c194366 | Its subject is deleted. `TestAnIndexGivesBackEachFilesFactsThoughMostLieOnDisk` tests what took its place |
 | `TestTakingOtherUsersKeepsADenial` | 547b9f47 | `TestAnIntersectionKeepsADenial`, with the same case |
 | `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` | 7c194366 | The rows "under orders that liars knew" and "the same, and then no risk" of `TestWhatAnEarlierReleasesQuorumsSettled` |
+
+## The pacer, the checker and the mirrors
+
+A model that wrote none of them read these changes.
+
+| Change | Verdict |
+|---|---|
+| The pacer's tests | Accepted. The shares are held as closely as before, for twenty links in place of one. The bound on every wait became a bound on the next turn, since the pacer now has a queue |
+| `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` | Accepted. The case under the crash rule must now pass, and the expected failure is kept for liars |
+| The checker's tests in [watched-checks](watched-checks.md#tests-that-changed) | Only that page's table was read. It restores the stricter tests of a45b5564 |
+| The half quorum of [exact-reads](exact-reads.md) | Accepted. It only adds a condition, so the argument stands |

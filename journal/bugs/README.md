@@ -827,3 +827,5 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [datasets-share-room-and-jam](datasets-share-room-and-jam.md): Two datasets each took half of the free disk, and neither finished
 - [pruning-deletes-running-jobs-data](pruning-deletes-running-jobs-data.md): An agent deleted the version that a running job was using
 - [rollback-waits-ten-minutes](rollback-waits-ten-minutes.md): Agents stayed on a bad release for ten minutes after the good seal was put back
+- [stopped-publish-test-races](stopped-publish-test-races.md): The test of a killed publish failed now and then
+- [switch-waits-for-other-writers](switch-waits-for-other-writers.md): An agent's switch waited for the writes of other programs
