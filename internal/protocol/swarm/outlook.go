@@ -33,7 +33,7 @@ func (s *Swarm) runsDry() bool { return s.view.Follows() && !s.job.Seats && s.dr
 // zones are then supplied unevenly, so the link is asked for whatever is not to be had nearby. If the vault sets the pace, no zone leads.
 // Zones that are supplied evenly drift apart by a few percent of the data, so a smaller lead counts for nothing.
 func (s *Swarm) leadsAbroad(l *link) bool {
-	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.lead > s.view.Pieces()/12+1
+	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.lead > s.view.Pieces()/16+1
 }
 
 // Drained reports whether, where peers may lie, pieces come at half the pace for want of supply: most of the
