@@ -64,7 +64,11 @@ func (t *files) isMistimedLink(fsys disk.FS, file int) bool {
 		return false
 	}
 	info, _, _ := disk.Stat(fsys, t.stagedName(file))
-	return info.Links > 1 && !hasTime(info, t.layout.Files[file])
+	if info.Links <= 1 || hasTime(info, t.layout.Files[file]) {
+		return false
+	}
+	last, _, _ := disk.StatIn(fsys, t.lastCopy(), t.layout.Files[file].Name)
+	return last.ID == info.ID
 }
 
 // fill writes the bytes of some new files. A disk lays files out in the order of their first writes, so packs take turns

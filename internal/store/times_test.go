@@ -170,3 +170,47 @@ func TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers(t *testing.T) {
 	}
 	equal(t, "the user's files in doubt", at.reclaim(), 2)
 }
+
+// The twin of a large tree has hard links to its small files. The next version may have the same bytes with another time.
+func TestATwinsLinkDoesNotKeepTheOlderVersionsTime(t *testing.T) {
+	t.Parallel()
+	version := func(v string, time int64) *job {
+		var files []dataset.File
+		for i := range 1000 {
+			files = append(files, dataset.File{Name: fmt.Sprintf("b/%04d", i), Size: int64(max(4-i, 0)), ModTime: time})
+		}
+		return packed(newJob(v, files...))
+	}
+	for name, bring := range map[string]func(at site, s *store.Store, j *job){
+		"its pack is fetched": site.writeAll,
+		"its pack is found in place": func(at site, s *store.Store, j *job) {
+			must(at.t, s.WriteRemnant(0, 0, j.contents[0])) // the twin lacks the file on which it tried to make a clone
+			for i := range j.layout.Pieces() {
+				s.Record(j.piece(i))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			older, _ := inMemory(t)
+			first, next := version("1", second), version("2", 2*second)
+			older.finish(first)
+			must(t, buildTwin(older.fs, older.out, store.TwinPlan{Link: true, Copy: func(string, int64) bool { return false }, Step: copyAll.Step}))
+			newer := site{t, older.fs, older.out + "2"}
+			options := store.Options{FS: newer.fs, Out: newer.out, Job: next.id, Layout: next.layout, Policy: store.Policy{Like: older.out}}
+			s, _, err := store.Open(options)
+			must(t, err)
+			must(t, errors.Join(s.TakeTwin(), s.ReleaseTwin(), s.Close()))
+			equal(t, "names of the older file", older.stat("b/0001").Links, 2)
+
+			s, _, err = store.Open(options)
+			must(t, err)
+			defer s.Close()
+			bring(newer, s, next)
+			newer.sync(s)
+			must(t, s.Publish())
+			equal(t, "shown", newer.shows(next), true)
+			newer.checkTimes(next)
+			older.checkTimes(first)
+		})
+	}
+}

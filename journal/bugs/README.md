@@ -782,6 +782,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [tight-disk-strands-new-member](tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member
 - [tolerate-passes-old-release](tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
+- [twin-link-keeps-old-time](twin-link-keeps-old-time.md): A new version kept the modification times of the last one
 - [two-hosts-blend-one-copy](two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
 - [unconfirmed-reads-are-rebought](unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (a limit remains)
 - [unfinished-releases-fill-memory](unfinished-releases-fill-memory.md): Unfinished releases filled memory
