@@ -54,6 +54,14 @@ func TestEveryPlantedBugFitsTheCode(t *testing.T) {
 	}
 }
 
+// An edit replaces the one place in a file under internal/ that has some text.
+type edit struct{ file, old, new string }
+
+// unmasking has, by mutant, an edit that switches off a defence in the fast path which would hide the bug. No promise may rest on such a defence.
+var unmasking = map[string][]edit{
+	"a follower's bytes pass for a member's": {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
+}
+
 // overlay returns a file that has the go command compile the mutant in place of the original.
 func (m mutant) overlay(t *testing.T) string {
 	t.Helper()
@@ -62,16 +70,20 @@ func (m mutant) overlay(t *testing.T) string {
 			t.Fatal(err)
 		}
 	}
-	original, err := filepath.Abs(filepath.Join("..", m.file))
-	check(err)
-	source, err := os.ReadFile(original)
-	check(err)
-	if n := strings.Count(string(source), m.old); n != 1 {
-		t.Fatalf("%s has %q %d times; bring this mutant up to date", m.file, m.old, n)
+	replace := map[string]string{}
+	for _, e := range append([]edit{{m.file, m.old, m.new}}, unmasking[m.name]...) {
+		original, err := filepath.Abs(filepath.Join("..", e.file))
+		check(err)
+		source, err := os.ReadFile(original)
+		check(err)
+		if n := strings.Count(string(source), e.old); n != 1 {
+			t.Fatalf("%s has %q %d times; bring this mutant up to date", e.file, e.old, n)
+		}
+		replace[original] = filepath.Join(t.TempDir(), "mutant.go")
+		check(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o644))
 	}
-	mutated, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	check(os.WriteFile(mutated, []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o644))
-	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: mutated}})
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	text, err := json.Marshal(map[string]any{"Replace": replace})
 	check(err)
 	check(os.WriteFile(overlay, text, 0o644))
 	return overlay
