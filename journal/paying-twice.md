@@ -84,3 +84,41 @@ to 1.20 and 1.21, and the draws from 1.176 to 1.172.
 
 The rule for stuck pieces first counted all the time between two ticks. In the simulator's `busy` night each peer waits 1.5 s for a processor, so every member took itself for stuck,
 and the fleet read 1.13 times a quiet night's reads. `TestALateFleetReadsNoMore` allows 1.06. A tick now adds at most its usual length to the wait, and that night reads 1.05.
+
+## Large even fleets, beside a45b5564
+
+These ran alternately on 32 cores, once each unless two figures are given. "Before" has the rules above for moving reads, and "now" also has the mends of the next paragraph.
+
+| | a45b5564 | Before | Now |
+|---|---|---|---|
+| `thousand`: seconds | 125; 140 with 14% of the processors stolen | 184 | **190** |
+| … copies read; between regions | 1.01; 9.5 and 10.0 | 1.00; 57 | **1.16; 42** |
+| … core-seconds per GB; MiB | 76 and 84; 35 | 112; 98 | **127; 56** |
+| `slow-looks-dead`: worst floors; copies read | 1.16; 1.07 | 1.41; 1.05 | **1.32**; 1.07, with no run of a45b5564 beside it |
+| … core-seconds per GB; MiB | 54; 35 | 92; 61 | **87; 55** |
+| `zones`: seconds; MiB; core-seconds per GB | 64.5; 22; 14.8 | | 65.1; **29; 16.7** |
+| `line-rate`: seconds; the worst peer's reads | 3.14 to 3.35; 10,501 | 3.26 and 3.45; 10,512 | 3.31; 10,512 |
+| `ten-gigabit`: seconds; the worst peer's reads | 6.04 and 6.40; 15,001 | 6.40; 15,805 | 6.24; 15,012 |
+
+**`thousand` and `slow-looks-dead` are still slower and dearer than in a45b5564.** One cause was found with 250 peers. After a lost packet all windows arrive at once, so a node
+measured twice its link's rate. Twenty exporters then moved to it, which made it lose more packets. Samples are now longer, and an exporter moves only to an importer that is twice as fast.
+
+What stands in the way is processor time. `thousand` keeps the machine 78 to 90% busy with either build, and with pieces of 2 kB this build needs half as much again for each byte.
+With 120 peers on idle cores the excess was about a fifth. A profile spread it over the runtime, the swarm, and the records that `facts`, `depot` and `store` keep for each piece, and no function had over 3%.
+The rest of the excess at full size, and the 16% of extra reads, were **not traced**. The reads are new since "before", so the rule for stuck pieces is the first suspect: on a starved
+machine a member may look slow, and give up pieces that were only queued. The next step is to log hand-overs and suspicions at that size.
+
+On the same machine, with 15 fleets side by side and three new seeds each:
+
+| Scenario | Worst floors | Held |
+|---|---|---|
+| `far-from-the-vault` | 1.09, 1.09, 1.10 | 3 of 3 |
+| `thin-link-between-regions`, with `--regional-copy` | 1.05, 1.06, 1.07 | 3 of 3 |
+| `hundred-newcomers`, less 2 s | 1.13, 1.15, 1.17 | 3 of 3 |
+| `slow-member-of-six` | 1.30, 1.37, **1.57** | 2 of 3 |
+| `vault-brown-out` | 1.81, 1.82, **1.99** | 2 of 3 |
+
+Neither miss was traced. On four cores that other work kept busy, `slow-disk-member` took 1.16 to 1.21 and `vault-long-tail` 1.20 to 1.24, and each held three times of three.
+There the five others missed in most runs.
+
+Thirty idle datasets took 2.7% of a core in one lone agent. The check of `current` had 17% of that, the syncs twice a second 15%, and the status 9%. None was changed.
