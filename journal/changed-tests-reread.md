@@ -103,9 +103,10 @@ A model that wrote none of them read these changes.
 | The checker's tests in [watched-checks](watched-checks.md#tests-that-changed) | Only that page's table was read. It restores the stricter tests of a45b5564 |
 | The half quorum of [exact-reads](exact-reads.md) | Accepted. It only adds a condition, so the argument stands |
 
-## Two planted bugs that a second defence hid
+## Three planted bugs that a second defence hid
 
-Nobody but their author has read these two changes.
+Nobody but their author has read these three changes.
 
 - "A follower's bytes pass for a member's" was no longer caught, because the swarm now bans a forging follower before the core sees its piece. The bug is now planted with that ban switched off, and its test is unchanged.
-- "Another member's read cast as a vote" made its test fail with a stalled fleet, and no longer with a wrong copy. It is now planted in `isOwnVote`, which every use of an own read goes through.
+- "Another member's read cast as a vote" makes its fleet test fail either with a wrong copy or with a stalled fleet, by chance. It is now planted in `isOwnVote`, and the judge's own table must catch it. The fleet test is unchanged.
+- "A file with another time is linked" was hidden by the new copying of mistimed links before publishing, and is now planted with that switched off.

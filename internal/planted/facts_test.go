@@ -27,7 +27,7 @@ var inFacts = []mutant{
 	{"a quorum believed against more liars", "facts/judge.go", " && why.Liars >= declared.Liars", "",
 		"replica.TestAChainOfRunsBuysNoOwnReadAgainAndInheritsNoForgery", "forgery"},
 	{"another member's read cast as a vote", "facts/judge.go", "return j.isSelf(why.Reader) && (why.ExactReads", "return (why.ExactReads",
-		"fleettest.TestACopiedDiskGivesNoReadASecondVote", "wrong copy"},
+		"facts.TestWhatEachKindOfEvidenceIsWorth", "another member's read: the verdict is"},
 	{"bytes believed that no fact names", "replica/span.go", "v.named[key] = f.Names(v.data[f.Off-s.from:][:f.Len])", "v.named[key] = true",
 		"replica.TestRotIsNotInherited", "wrong root"},
 	{"a forgeable root that proves a hash", "facts/judge.go", " || f.Why.Forgeable && !Credulous(j.job) {\n\t\t\tcontinue", " {\n\t\t\tcontinue",

@@ -57,8 +57,9 @@ func TestEveryPlantedBugFitsTheCode(t *testing.T) {
 // An edit replaces the one place in a file under internal/ that has some text.
 type edit struct{ file, old, new string }
 
-// unmasking has, by mutant, an edit that switches off a defence in the fast path which would hide the bug. No promise may rest on such a defence.
+// unmasking has, by mutant, an edit that switches off a second defence which would hide the bug.
 var unmasking = map[string][]edit{
+	"a file with another time is linked":     {{"store/publish.go", "size == f.Size && s.files.sharedMistimed.Load() &&", "false &&"}},
 	"a follower's bytes pass for a member's": {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
 }
 
