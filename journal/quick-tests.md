@@ -104,3 +104,14 @@ The sender was not found. That agent led no group, so only a signal to one id fi
 - The stand-ins for Slurm signalled groups whose leaders had been reaped. A process now stays in each group, unless a test kills the group.
 - `stage` can signal a launcher's group for a second after reaping it. The id would have to lead another group by then, so that is left.
 - `lab` and `audit` signal through `os.Process`, or their own group.
+
+## The longest search
+
+CI had grown to 20 minutes, and waited for 390 s of them on one search: five peers in teams, under the quorum rule. That search took 999 s beside the other tests, and no other took over 76 s.
+Its three honest peers are searched apart from each other, so they now run at once. The states that are searched are the same.
+
+| Option | Result |
+|---|---|
+| Search the peers of a night at once | Chosen. The race detector found nothing shared in two small fleets |
+| Compute a state's key from a table of offsets, without asking `reflect` about each field | Keys were 56% of the time. The search became 1.3 to 1.4 times as fast, with the same counts of states. That did not justify 200 lines of `unsafe` |
+| Search breadth first on many cores | Not tried. A counter that grows for ever would be found only after all shallower states |

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -235,7 +236,7 @@ func (f fleet) small() bool { return f.peers*f.pieces <= 4 }
 // each searches as many of a fleet's nights as this run has time for.
 func (f fleet) each(t *testing.T, search func(*night) (states int)) {
 	if t.Parallel(); testsize.Race {
-		t.Skip("it would take long, and a search has one goroutine")
+		t.Skip("it would take long, and each peer of a search has one goroutine")
 	}
 	if *castings == 0 && !f.small() {
 		testsize.OnlyFull(t)
@@ -292,23 +293,26 @@ type seat struct {
 
 // search does steps 1 to 3 for a night, and returns the number of states.
 func (n *night) search(t *testing.T) (states int) {
-	empty := make([]*Peer, n.peers)
-	for _, self := range n.honest {
-		empty[self] = n.newPeer(self).Peer
-	}
 	var seats []*seat
 	for _, self := range n.honest {
 		s := &seat{self: self, search: search[*peer]{t: t, moves: n.moves(self), start: func() *peer { return n.newPeer(self) },
 			name: fmt.Sprintf("peer %d, where %v are faulty and the orders are %v", self, n.faultySet, n.orders)}}
-		s.run()
-		seats, states = append(seats, s), states+len(s.paths)
+		seats = append(seats, s)
+	}
+	var searches sync.WaitGroup
+	for _, s := range seats {
+		searches.Go(func() { t.Run(fmt.Sprint("peer-", s.self), func(t *testing.T) { s.explore(t, n) }) })
+	}
+	if searches.Wait(); t.Failed() {
+		t.FailNow()
+	}
+	for _, s := range seats {
+		states += len(s.paths)
 	}
 	if n.has(garbled) {
 		return states
 	}
-	for _, s := range seats {
-		s.findRests(empty)
-	}
+	empty := n.emptyHosts()
 	for _, s := range seats {
 		s.listen(seats, empty)
 	}
@@ -319,6 +323,25 @@ func (n *night) search(t *testing.T) (states int) {
 		t.FailNow()
 	}
 	return states
+}
+
+// emptyHosts returns each honest peer as it starts.
+func (n *night) emptyHosts() []*Peer {
+	empty := make([]*Peer, n.peers)
+	for _, self := range n.honest {
+		empty[self] = n.newPeer(self).Peer
+	}
+	return empty
+}
+
+// explore does the steps that need no other seat, so that all seats can do them at once.
+func (s *seat) explore(t *testing.T, n *night) {
+	whole := s.t
+	defer func() { s.t = whole }()
+	s.t = t
+	if s.run(); !n.has(garbled) {
+		s.findRests(n.emptyHosts())
+	}
 }
 
 func (s *seat) findRests(empty []*Peer) {
