@@ -46,6 +46,55 @@ func TestAWipedAgentThatIsAloneInJoinIsRefilled(t *testing.T) {
 	})
 }
 
+// The only node of --join comes back knowing nobody, and the nodes that have the data stay for half a minute.
+// A newcomer's company keeps it from starving for longer than that.
+func TestARestartedNodeOfJoinFindsThoseWhoStayForIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		age                      time.Duration // of the fleet, whose introductions grow rare
+		moves, newcomer, sealing bool
+	}{
+		"moves in an old fleet":                  {age: 150 * time.Second, moves: true},
+		"moves and meets a newcomer":             {moves: true, newcomer: true},
+		"moves to a seal and meets a newcomer":   {moves: true, newcomer: true, sealing: true},
+		"returns to a seal and meets a newcomer": {newcomer: true, sealing: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 0, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(600, "a"))
+				nodes, flags := f.Joiners(4), []string{"--members", "6"}
+				straggler, newcomer := nodes[0], nodes[3]
+				f.Net.Alias("mete.svc", straggler.Name)
+				straggler.Get(append(flags, "--download-limit", "1kB")...)
+				nodes[1:3].Get(append(flags, "--overdraft", "all")...)
+				nodes[1:3].AwaitDone()
+				time.Sleep(c.age)
+				if straggler.Stop(); straggler.Count(DoneEvent) > 0 {
+					straggler.fatalf("is done too soon")
+				}
+				if c.sealing {
+					publishSeal(f, 6)
+				}
+				if c.moves {
+					straggler.Name = "moved"
+					f.Net.Alias("mete.svc", straggler.Name)
+				}
+				straggler.Out += "-wiped"
+				if straggler.Get(append(flags, "--max-reads", "5")...); c.newcomer {
+					f.Net.Partition(nodes[1:3].Names(), []string{straggler.Name, newcomer.Name})
+					newcomer.Get(append(flags, "--download-limit", "4kB")...)
+					time.Sleep(8 * time.Second) // until its reads feed the straggler
+					f.Net.Heal()
+				} else {
+					nodes = nodes[:3]
+				}
+				nodes.AwaitDone()
+				nodes.AwaitExit(0)
+			})
+		})
+	}
+}
+
 func TestNodesListenAtThePortOfJoinOnceItIsFree(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(600, "a"))

@@ -49,6 +49,8 @@ type Fleet struct {
 	Net   *memnet.Net
 	Vault *Vault
 	Peers Peers // named p0, p1 and so on, in three regions
+
+	story story
 }
 
 // Run calls test with a fleet of idle peers, in parallel with other tests. Whatever still runs at the end is stopped.
@@ -60,6 +62,7 @@ func Run(t *testing.T, peers int, test func(*Fleet)) {
 	faketime.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(now.Round(0))) // a bubble begins in 2000, but files are stamped with the real time
 		f := &Fleet{T: t, Dir: t.TempDir(), Net: memnet.New()}
+		defer f.story.tellIfFailed(t)
 		f.Vault = startVault(f)
 		var hosts strings.Builder
 		for i := range peers {

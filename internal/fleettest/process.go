@@ -3,6 +3,8 @@ package fleettest
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"os"
 	"regexp"
 	"strings"
@@ -26,11 +28,15 @@ type Process struct {
 func (f *Fleet) start(machine string, args []string) *Process {
 	ctx, stop := context.WithCancel(f.Context())
 	p := &Process{fleet: f, machine: machine, stop: stop, exited: make(chan struct{})}
-	system := cli.System{Stdout: &p.output, Stderr: &p.output, Transport: f.Net.Machine(machine), Notify: p.notify}
+	story := f.story.of(machine)
+	output := io.MultiWriter(&p.output, story)
+	system := cli.System{Stdout: output, Stderr: output, Transport: f.Net.Machine(machine), Notify: p.notify}
 	go func() {
 		defer close(p.exited)
 		defer stop()
+		fmt.Fprintln(story, "runs mete", args[:min(len(args), 1)])
 		p.status = system.Run(ctx, cli.Root(), args)
+		fmt.Fprintln(story, "exits with", p.status)
 	}()
 	f.Cleanup(func() { <-p.exited })
 	return p

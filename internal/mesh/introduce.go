@@ -106,12 +106,45 @@ func (h *Host) Introduce(ctx context.Context, advertise string) {
 				return
 			case <-due:
 				due = nil
+			case <-h.acquaintances.missed:
+				if round > 1 { // or else a round is due as soon
+					due, round = time.After(backoff.Jitter(time.Second)), 0
+				}
 			case <-h.ownTethers.broken:
 				if breaks.Allow() {
 					due, round = nil, 0
 				}
 			}
 		}
+	}
+}
+
+// acquaintances are the nodes with no roster that have accepted this follower's introductions.
+type acquaintances struct {
+	mu        sync.Mutex
+	addresses []string      // the latest last
+	missed    chan struct{} // see Reintroduce
+}
+
+func (a *acquaintances) add(address string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.addresses = slices.DeleteFunc(a.addresses, func(old string) bool { return old == address })
+	a.addresses = append(a.addresses[max(len(a.addresses)-mostTried, 0):], address)
+}
+
+// IsAcquaintance reports whether the node at an address is among the last to have accepted an introduction.
+func (h *Host) IsAcquaintance(address string) bool {
+	h.acquaintances.mu.Lock()
+	defer h.acquaintances.mu.Unlock()
+	return slices.Contains(h.acquaintances.addresses, address)
+}
+
+// Reintroduce has Introduce start over with its quick rounds, each of which looks up the names to join again.
+func (h *Host) Reintroduce() {
+	select {
+	case h.acquaintances.missed <- struct{}{}:
+	default:
 	}
 }
 
@@ -203,6 +236,7 @@ func (h *Host) introduceTo(ctx context.Context, self introduction, to Target) in
 		}
 		if call.Callee.Index == fleet.NoMember {
 			h.meet(to.Address, to.Address)
+			h.acquaintances.add(to.Address)
 		}
 		stays := answer[0] == tethered && detach()
 		if stays {

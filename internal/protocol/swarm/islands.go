@@ -24,10 +24,15 @@ type islands struct {
 	reached  []string      // its own --join addresses that are known to be on its island
 	tried    time.Duration // when it last called the rest
 	merged   time.Duration // when it last made room for a caller from another island
+
+	shorthanded func() bool
+	recruited   time.Duration // when recruit last looked
 }
 
-// SampleSeats says how to take a sample of this node's table of seats.
-func (s *Swarm) SampleSeats(sample func() wire.SeatSample) { s.seeker.sample = sample }
+// WatchSeats says how to take a sample of this node's table of seats, and how to tell that its holders are too few to finish.
+func (s *Swarm) WatchSeats(sample func() wire.SeatSample, shorthanded func() bool) {
+	s.seeker.sample, s.seeker.shorthanded = sample, shorthanded
+}
 
 // sampleSeats is 0 if there is a roster.
 func (s *Swarm) sampleSeats() wire.SeatSample {
@@ -73,5 +78,18 @@ func (s *Swarm) linkEntrances() {
 		if s.entersBy(address) && !slices.Contains(k.reached, address) && !s.inTouch(address) && len(k.calls) < maxCalls && s.makeRoomToAsk() {
 			s.place(&call{peer: step.Follower, address: address, asks: true, roams: true})
 		}
+	}
+}
+
+// recruit has a node whose island is too small to finish call the nodes that it has met and that hold no seat there.
+// It does not wait for hunger, since those may have the data and stay only for a while. A call also shows them a late seal.
+func (s *Swarm) recruit() {
+	k := &s.seeker
+	if s.now-k.recruited < searchEvery || k.shorthanded == nil || len(k.calls) >= maxCalls/2 {
+		return
+	}
+	if k.recruited = s.now; k.shorthanded() {
+		outsiders := slices.DeleteFunc(slices.Clone(k.met), func(address string) bool { return slices.Contains(k.addresses, address) })
+		s.askNext(&outsiders)
 	}
 }

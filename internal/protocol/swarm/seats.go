@@ -136,6 +136,7 @@ func (s *Swarm) linkTo(seat int) (found *link) {
 // at the start, and the sides of a healed partition would never meet.
 func (s *Swarm) bridge() {
 	s.linkEntrances()
+	s.recruit()
 	t := &s.seeker.seating
 	abroad := s.count((*link).remote) > 0 || slices.ContainsFunc(s.seeker.calls, func(c *call) bool { return c.distance > place.SameZone && s.isFresh(c) })
 	if t.addresses == nil && !abroad && s.now < linkTimeout {
