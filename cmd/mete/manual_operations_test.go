@@ -1,9 +1,19 @@
 package main
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"mete/internal/evidence"
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/ledger"
+	"mete/internal/source"
+	"mete/internal/wire"
 )
 
 // These go on from manual_test.go, with the commands of an operator.
@@ -69,4 +79,50 @@ func TestTheRecipesForSealsAndDigestsWorkAsWritten(t *testing.T) {
 			"mete get ./ref/ --seal ref.seal --out TREE --json >events", `grep "blake3:$( (`+digests[1]+`) | cut -c1-64)\"" events`,
 			"mete get ./ref/fasta/human/notes --out FILE --json >events", `grep "blake3:$(`+digests[0]+` | cut -c1-64)\"" events`)
 	}
+}
+
+func TestTheOverridesWorkAsWritten(t *testing.T) {
+	needsProgram(t, "setfacl")
+	r := newReader(t, "group=lab", "group=$(id -g)", "alice", "0")
+	if exec.Command("setfacl", "-m", "u:0:rx", r.dir+"/bin").Run() != nil {
+		t.Skip("needs a disk with access lists")
+	}
+	get := "mete publish ./ref ./vault/ --as r$((++release)); mete get ./vault/ --release current --out NAME"
+	r.on("node", "mkdir -p ref/raw; (cd ref; touch notes raw/reads raw/README 'two words.txt')", get,
+		"cat >"+strings.TrimPrefix(r.quote("permissions.md", ".mete/overrides"), "DIR/")+" <<END\n"+r.quote("permissions.md", "group=lab")+"\nEND")
+	for _, change := range []string{":", "echo new | tee ref/notes ref/raw/* ref/two*"} {
+		r.on("node", change, get, `test "$(cd NAME; stat -c %a . notes raw raw/reads raw/README | xargs)" = '750 640 700 600 640'`,
+			"getfacl -n NAME/two* >acl; grep -x user:0:r-- acl; grep -x group::--- acl")
+	}
+}
+
+// The test plays a liar that signs a forged piece, and the member that catches it.
+func TestTheCheckOfEvidenceWorksAsWritten(t *testing.T) {
+	vault := freeAddress()
+	r := newReader(t, "https://vault.example", "http://"+vault, "/data/", "../")
+	r.on("node", "mkdir public; printf true >public/ref.tar; printf 'liar 127.0.0.1:1 eu\\nwitness 127.0.0.1:2 eu\\nother 127.0.0.1:3 eu' | mete fleet init - --dir .",
+		"mete vault public --listen "+vault+" &")
+	r.sees("node", "http://"+vault)
+	home, dossiers := filepath.Join(r.dir, "node"), filepath.Join(r.dir, ".ref.tar.mete-evidence")
+	roster, err := fleet.Load(fleet.RosterPath(home))
+	check(t, err)
+	from, err := source.New(t.Context(), fmt.Sprintf("http://%s/ref.tar", vault), source.Options{})
+	check(t, err)
+	listing, err := from.List(t.Context())
+	check(t, err)
+	j, err := job.New(job.Spec{Roster: roster.ID(), Peers: 3, Files: listing.Files, ChunkSize: chunkSize, Rule: job.Quorum,
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.34, Liars: 0.34, Risk: 1e-9}})
+	check(t, err)
+	member := func(name string) *ledger.Notary {
+		key, err := fleet.LoadKey(fleet.KeyPath(home, name))
+		check(t, err)
+		self, _ := roster.Find(key.Public().(ed25519.PublicKey))
+		return &ledger.Notary{Job: j, Keys: make([]ed25519.PublicKey, 3), Self: self, Key: key}
+	}
+	forged := j.Leaves(0, []byte("fake"))
+	_, err = evidence.Write(dossiers, j, "liar", &wire.Evidence{Offence: wire.Forgery, Leaf: forged[0], Proof: j.Prove(0, forged),
+		Claims: []wire.Claims{*member("liar").SignClaims(0, []wire.Claim{{Root: j.RootOfLeaves(0, forged)}})}, Truth: member("witness").Testify(0, j.Leaf(0, []byte("true")))})
+	check(t, err)
+	check(t, exec.Command("chmod", "-R", "a+rX", dossiers).Run())
+	r.on("node", r.quote("troubleshooting.md", "mete evidence check")+" >verdict", "grep '^proved *liar signed a forged piece' verdict")
 }

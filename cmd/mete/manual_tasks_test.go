@@ -59,7 +59,7 @@ func TestAddingAndWatchingNodesWithASecretWorksAsWritten(t *testing.T) {
 	r.on("head", writes("mete.toml", r.quote("deployment.md", "members = 6")), "METE_LISTEN="+first+" "+start, wait)
 	r.on("added", "cp -p ../head/secret .", agent+" --listen "+freeAddress()+" &", untilShell("test -e data/current"), untilShell(counts(2)), r.quote("troubleshooting.md", "--all"), "kill $!; wait $!")
 	r.on("head", publishes("ref", 2), r.quote("guide.md", "--as 2027-01-09"), counts(1), "diff -r ref data/current/", r.quote("monitoring.md", "--web 7947"),
-		untilShell(fmt.Sprintf(`(exec 3<>/dev/tcp/%s; printf 'GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n' >&3; grep 'standing="current"} 1' <&3)`, strings.Replace(page, ":", "/", 1))))
+		untilShell(answers(page, "/metrics", `standing="current"} 1`)))
 }
 
 func TestChangingARosterWorksAsWritten(t *testing.T) {

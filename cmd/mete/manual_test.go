@@ -98,14 +98,40 @@ func TestTheRecipesForStageWorkAsWritten(t *testing.T) {
 	}
 }
 
-func TestTheRecipesForSlurmWorkAsWritten(t *testing.T) {
+// newSlurmUser returns a reader in a job of one node, with a stand-in for srun.
+func newSlurmUser(t *testing.T) *reader {
 	r := newReader(t, "s3://archive", "$HOME/shared", "/shared", "$HOME/shared", "/scratch", "$HOME/scratch")
-	r.on("head", "export METE_HOSTS=127.0.0.1", `printf '#!/bin/sh\nexec sh "$@"' >srun; chmod +x srun; PATH=$HOME:$PATH`,
-		`micromamba() { mkdir -p /shared/env/bin; echo "echo $RELEASE >\$0.pyc" >/shared/env/bin/python; }`)
+	r.on("head", "export METE_HOSTS=127.0.0.1", `printf '#!/bin/sh\nexec sh "$@"' >srun; chmod +x srun; PATH=$HOME:$PATH`)
+	return r
+}
+
+func TestTheRecipeForAnEnvironmentWorksAsWritten(t *testing.T) {
+	r := newSlurmUser(t)
+	r.on("head", `micromamba() { mkdir -p /shared/env/bin; echo "echo $RELEASE >\$0.pyc" >/shared/env/bin/python; }`)
 	for _, release := range []string{"first", "second"} {
 		r.on("head", "RELEASE="+release, r.quote("stage.md", "micromamba create"), "grep $RELEASE /scratch/env/bin/python.pyc", `test "$(ls /scratch)" = env`)
 	}
+}
+
+func TestTheRecipeForSlurmWorksAsWritten(t *testing.T) {
+	r := newSlurmUser(t)
 	r.on("head", publishes("shared/grch38", 1), `echo 'test -e "$1/SHA256SUMS" && touch analysed' >analyse`, r.quote("stage.md", "#SBATCH"), "test -e analysed")
+}
+
+func TestACopyOfAPlainFolderWorksAsWritten(t *testing.T) {
+	r := newReader(t, "/shared/ref/", "./ref/")
+	for release := 1; release <= 2; release++ {
+		r.on("head", publishes("ref", release), r.quote("first-copy.md", "mete verify plain"), "diff -r ref plain")
+	}
+}
+
+func TestAFleetWithNoRosterWorksAsWritten(t *testing.T) {
+	r := newReader(t, "s3://archive/ref/", "./ref/", "mete.internal:7946", freeAddress(), "--members 50", "--members 1")
+	secret, _, _ := strings.Cut(r.quote("fleets.md", "mete fleet secret"), "\n")
+	r.on("node", publishes("ref", 1), secret, r.quote("fleets.md", "--marker SHA256SUMS")+" &")
+	for _, release := range []string{":", publishes("ref", 2)} {
+		r.on("node", release, "mete status --join mete.internal:7946 --secret secret --wait 5m", "diff -r ref data/current/")
+	}
 }
 
 func TestTheFirstCopyWorksAsWritten(t *testing.T) {

@@ -29,6 +29,9 @@ func TestPrepareRunsBeforeTheSwitchAndCanRejectAVersion(t *testing.T) {
 	p.await(t, `"rejected"`, 1)
 	k.expect("changed", "db link mode new/f removed\n")
 	k.shows(k.names, status.Rejected, "volume 7 is short")
+	wait := spawn(t, k.dir, "wait", "status", "--fleet", "fleet.json", "--key", "keys/p0.key", "--wait", "1h", "--refresh", "50ms")
+	wait.exits(t, 1)
+	wait.await(t, "cannot get to this version.*volume 7 is short", 1)
 	k.expect("out/p0/current/db", "A")
 	spawn(t, k.dir, "run", "run", "out/p0", "--release", filepath.Base(k.folders()[1]), "--", "true").exits(t, 1)
 

@@ -79,6 +79,8 @@ func (a *agent) behind() string {
 		return "it has a new version to fetch, which waits for other datasets (priority)"
 	case f.settling.Load():
 		return "it has seen a change in the vault, and is waiting for that to settle (--settle)"
+	case a.standing.rejectionOf(func(r *rejection) bool { return r.release == f.unswitched.Load() && !r.release.named.interim }) != nil:
+		return status.HasRejected
 	case f.unswitched.Load() != nil:
 		return "it has yet to switch to the new version"
 	case !a.shows(f.switched.Load()):

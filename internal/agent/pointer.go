@@ -183,7 +183,7 @@ func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
 	}
 	next.other = p.Current.Name
 	first := namedRelease{Release: *p.Current, move: p.Serial, withheld: !next.withheld && a.versions.current() != (version{}), interim: true, other: next.Name}
-	rejected := a.syncing != nil && a.syncing.named.move == p.Serial && a.standing.rejectionOf(func(r *rejection) bool { return r.release == first.Name }) != nil
+	rejected := a.syncing != nil && a.syncing.named.move == p.Serial && a.standing.rejectionOf(func(r *rejection) bool { return r.release.named.Name == first.Name }) != nil
 	if v := a.versions.folderOf(first.Name); rejected || a.keepsSound(first) && (first.withheld || a.versions.confirm(v, p.Serial)) {
 		return next, nil
 	}

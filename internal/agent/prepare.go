@@ -91,7 +91,7 @@ func createState(out string) error {
 // A rejection says why a version has failed --prepare. It lasts until the agent restarts, or begins on another release or move.
 type rejection struct {
 	version version
-	release string // its name in the repository, if any
+	release *observation
 	why     string
 }
 
@@ -111,7 +111,7 @@ func (t *target) prepare(ctx context.Context, v version) error {
 		if why, err := t.runPrepare(ctx, v); err != nil {
 			return err
 		} else if why != "" {
-			r := &rejection{v, t.release.named.Name, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
+			r := &rejection{v, t.release, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
 			t.standing.reject(r)
 			t.tellStatus()
 			t.Log.Error(r.why)

@@ -142,7 +142,7 @@ func (p *publishFlags) showPreview(w io.Writer, v publish.Preview) (err error) {
 	if v.Against != "" {
 		against = "Compared with " + v.Against
 	}
-	_, err = fmt.Fprintf(w, "%s: %d added, %d changed, %d removed.\n%s has %s. Publishing it would upload %s, and the fleet would read about %s of data from the vault.\nNothing was written.\n",
+	_, err = fmt.Fprintf(w, "%s: %d added, %d changed, %d removed.\n%s has %s. Publishing it would upload up to %s, and the fleet would read about %s of data from the vault.\nNothing was written.\n",
 		against, counts["added"], counts["changed"], counts["removed"], p.Name, contents(v.Release), size(v.Uploaded), size(v.Reads))
 	return err
 }

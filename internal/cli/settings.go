@@ -187,7 +187,7 @@ func applySettings(cmd *cobra.Command, args []string) error {
 	s.warnOfOtherTables(cmd, dataset)
 	unknown, err := checkVariables(cmd.Root(), environment)
 	if len(unknown) > 0 {
-		logger(cmd).Warn("ignoring variables that are no settings", "names", strings.Join(unknown, " "))
+		logger(cmd).Warn("ignoring variables that are not settings", "names", strings.Join(unknown, " "))
 	}
 	return err
 }

@@ -39,8 +39,9 @@ Give --join and --secret, or give --fleet with any node's --key, or with a --sec
 or --cert that the roster trusts.
 
 With --wait, status has an agent check the vault, and then waits for every node to
-have the version found there. It exits with 0 when they do, or with 3 if the time
-runs out. Without --wait, status fails only if no node answers.
+have the version found there. It exits with 0 when they do, with 1 if the only nodes
+that lack the version have rejected it, or with 3 if the time runs out. Without --wait,
+status fails only if no node answers.
 
 With --web, status keeps running, and serves a live page and /metrics for Prometheus.`,
 		Example: `  mete status --join n1:7946 --secret secret
@@ -124,6 +125,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		return nil
 	}
 	var view *status.View
+	timedOut := false
 	if s.wait > 0 {
 		left := time.Until(began.Add(s.wait))
 		if left <= 0 { // an earlier dataset has used up the time, but this one is still to be shown
@@ -132,6 +134,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		waiting, cancel := context.WithTimeout(ctx, left)
 		defer cancel()
 		view = watcher.Await(waiting, s.tolerate)
+		timedOut = waiting.Err() != nil
 	} else {
 		view = watcher.Refresh(ctx)
 	}
@@ -143,6 +146,8 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	if rest := view.Unfinished(s.tolerate); err == nil && s.wait > 0 && rest != "" {
 		if ctx.Err() != nil {
 			return errors.New("stopped while " + rest)
+		} else if !timedOut {
+			return errors.New("the fleet cannot get to this version: " + rest)
 		}
 		return fmt.Errorf("%w: after --wait %v, %s", errTimeout, s.wait, rest)
 	}

@@ -362,7 +362,7 @@ func (r *Reporter) ServeAgent(host *mesh.Host, behind func() string) {
 		if !ok { // it says what its first job waits for
 			report.Postponed = why
 		}
-		report.Behind = cmp.Or(why, behind()) // and again, for a job that was begun and done meanwhile
+		report.Behind = cmp.Or(behind(), why) // and again, for a job that was begun and done meanwhile
 		report.Agent, report.Unnamed, report.Ambiguous = true, host.Name() == "", from.Route == mesh.Ambiguous
 		report.Met, report.MetInAll = host.ListFollowers(maxMet)
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer

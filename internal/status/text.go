@@ -87,7 +87,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if whole := v.Release.Digest; v.selection != "" && whole != "" {
 		fmt.Fprintf(out, "Whole\t%s is the digest of the whole release, of which the members keep a part\n", whole)
 	}
-	if v.LastLeft > 0 && v.TypicalLeft == 0 {
+	if v.stuck() {
+		fmt.Fprintf(out, "Time left\tunknown, because %d members do not answer, and only %d may fail\n", v.absentMembers(), j.Faulty)
+	} else if v.LastLeft > 0 && v.TypicalLeft == 0 {
 		fmt.Fprintf(out, "Time left\t%s for the last peer that is moving\n", duration(v.LastLeft))
 	} else if v.LastLeft > 0 {
 		fmt.Fprintf(out, "Time left\t%s for the median peer, %s for the last\n", duration(v.TypicalLeft), duration(v.LastLeft))
@@ -101,7 +103,7 @@ func (v *View) writeSummary(out io.Writer) {
 	if v.Followers > 0 {
 		v.writeFollowers(out)
 	}
-	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
+	fmt.Fprintf(out, "Bill\t%s chunks for this version since it was first synced; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
 	v.writeCoverage(out)
 }
 
@@ -114,15 +116,15 @@ func (v *View) writeCost(out io.Writer) {
 	}
 }
 
-// writeCoverage says whose reads the sums include, unless that is the whole roster. Nobody has a list of the other nodes.
+// writeCoverage says whose reads the sums include, if some node may be missing. A get that is on no roster leaves no trace when it exits.
 func (v *View) writeCoverage(out io.Writer) {
-	counted, unlisted := 0, false
+	counted, unlistedGets := 0, false
 	for _, p := range v.Peers {
-		if unlisted = unlisted || p.Address != ""; p.Counted {
+		if unlistedGets = unlistedGets || p.get && !p.isMember(); p.Counted {
 			counted++
 		}
 	}
-	if unlisted || counted < len(v.Peers) {
+	if unlistedGets || counted < v.Size+v.unmet() {
 		fmt.Fprintf(out, "\tThese sums cover only the %s counted here; any that left or are silent may have read more.\n", english.Plural(counted, "peer", ""))
 	}
 }

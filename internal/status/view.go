@@ -151,6 +151,7 @@ type Peer struct {
 	mustCheck            bool   // see planChecks
 	fixed                bool   // it stays on one release while the fleet does not, so its check of the vault shows nothing
 	apart                bool   // see View.apart
+	rejects              bool   // its rejection is of the fleet's job, and it knows of no newer version
 	unvouched            bool   // it keeps a part outside a repository, where the seal's table does not show whether files have been renamed since
 }
 
@@ -299,6 +300,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State, p.Note = Astray, fmt.Sprintf("its protocol is %s, not %s, so it cannot work with this release of mete", cmp.Or(r.Protocol, unknown), job.Version)
 	case r.Shown.Rejected != "":
 		p.State, p.Note = Rejected, r.Shown.Rejected
+		p.rejects = fits && !v.onOtherMove(r) && (r.Behind == "" || r.Behind == HasRejected)
 	case r.Shown.Pinned != "":
 		p.State, p.Note = Pinned, r.Shown.Pinned
 	case r.Failed != "":
@@ -430,7 +432,26 @@ func (v *View) sumUp(records []peerRecord) {
 	v.Reads.Credit, _ = medianAndMost(credits)
 	v.Reused, _ = medianAndMost(reused)
 	v.Moved, _ = medianAndMost(moved)
-	v.TypicalLeft, v.LastLeft = medianAndMost(left)
+	if !v.stuck() {
+		v.TypicalLeft, v.LastLeft = medianAndMost(left)
+	}
+}
+
+// absentMembers counts the members that do not answer. With no roster, any node that answers can take a member slot.
+func (v *View) absentMembers() int {
+	silent := 0
+	for _, p := range v.Peers[:v.voters] {
+		silent += int(oneIf(p.State == Silent))
+	}
+	if v.seats > 0 {
+		return max(v.seats-(v.Size-silent), 0)
+	}
+	return silent
+}
+
+// stuck reports whether some node is at work while more members are absent than may fail. Its speed so far then predicts nothing.
+func (v *View) stuck() bool {
+	return v.Slowest != "" && v.Job != nil && v.absentMembers() > v.Job.Faulty
 }
 
 func (p *Peer) zone() string { return place.Place{Region: p.Region, Zone: p.Zone}.String() }

@@ -264,6 +264,54 @@ func TestAPinnedOrRejectedAgentFailsAWaitAndSaysWhy(t *testing.T) {
 	}
 }
 
+// Each agent is done (d), is working (w), has rejected the version (r), or has rejected it and seen a newer one (n). + says that it has checked the vault.
+func TestAWaitEndsEarlyOnlyIfNothingButRejectionsIsLeft(t *testing.T) {
+	for _, c := range []struct {
+		agents    string
+		tolerated Tolerance
+		ends      bool
+	}{
+		{"d+ d r", "0", true},
+		{"r+ r r", "0", true},
+		{"d d r", "0", false},
+		{"d+ w r", "0", false},
+		{"d+ d n", "0", false},
+		{"n+ r r", "0", false},
+		{"d d r+", "1", false}, // it can still succeed, once another agent has checked
+		{"d r r+", "1", true},
+	} {
+		n, agents := newNight(3, 0), strings.Fields(c.agents)
+		records := n.records()
+		for i, r := range n.reports {
+			r.Agent, r.Done, records[i].checking = true, agents[i][0] == 'd', strings.Contains(agents[i], "+")
+			if r.Behind = map[byte]string{'r': HasRejected, 'n': "it has yet to switch"}[agents[i][0]]; r.Behind != "" {
+				r.Shown.Rejected = "the reason"
+			}
+		}
+		v := newView(n.roster, records)
+		if ends := v.pastRejections(c.tolerated).Unfinished(c.tolerated) == ""; ends != c.ends || v.Unfinished(c.tolerated) == "" {
+			t.Errorf("%s: the wait ends: %t, and says %q", c.agents, ends, v.Unfinished(c.tolerated))
+		}
+	}
+}
+
+func TestTheSummaryHedgesOnlyWhenMembersAreMissing(t *testing.T) {
+	for present, want := range map[int][2]bool{6: {false, false}, 5: {true, false}, 2: {true, true}} {
+		n := newNight(present, 1)
+		records := n.records()
+		for i, r := range n.reports {
+			r.Agent, r.Seats, records[i].address = true, 6, fmt.Sprint("node:", i)
+		}
+		v := newView(&fleet.Roster{}, records)
+		var text strings.Builder
+		v.WriteText(&text, false)
+		got := [2]bool{strings.Contains(text.String(), "sums cover only"), strings.Contains(text.String(), "unknown, because 4 members do not answer")}
+		if got != want || (v.LastLeft == 0) != want[1] {
+			t.Errorf("with %d of 6 members, %v seconds are left, and status says\n%s", present, v.LastLeft, &text)
+		}
+	}
+}
+
 // Each agent is written as its mirror's letter, with + if it has checked, * if it has the operator's name, and f if it is a follower.
 func TestAWaitNeedsAnHonestCheckOfEachMirror(t *testing.T) {
 	for _, c := range []struct {

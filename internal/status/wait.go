@@ -7,6 +7,8 @@ package status
 //   - The job is of the dataset and the roster that were asked for.
 //   - Every node that is known is done with that job, and with the same digest, under the same move of a repository's pointer. Silence is not done.
 //     The operator may tolerate some nodes, and a follower may have a part or a release of its own; see View.apart.
+//
+// The wait fails before its time is up only if the same evidence shows that nothing but rejections is left to wait for.
 
 import (
 	"context"
@@ -16,6 +18,9 @@ import (
 
 	"mete/internal/backoff"
 )
+
+// HasRejected is the Report.Behind of an agent whose own test has failed on the latest version that it knows of.
+const HasRejected = "it has rejected the new version"
 
 // upToDate reports whether a peer has its copy in place, and knows of no newer version.
 func (p *Peer) upToDate() bool { return (p.State == Done || p.State == Left || p.agrees) && !p.Behind }
@@ -70,17 +75,36 @@ func (v *View) stragglers(tolerated Tolerance) string {
 	return rest
 }
 
-// Await refreshes the View until nothing is Unfinished or ctx ends, and returns the last.
+// pastRejections returns the View as it would be if every agent had accepted the version. While the tolerance covers
+// the agents that have rejected it, the wait can still succeed, and this returns v itself.
+func (v *View) pastRejections(tolerated Tolerance) *View {
+	past, rejections := *v, 0
+	past.Peers = slices.Clone(v.Peers)
+	for i := range past.Peers {
+		if p := &past.Peers[i]; p.rejects {
+			p.State = Done
+			rejections++
+		}
+	}
+	if rejections <= tolerated.of(v.Size+v.unmet()) {
+		return v
+	}
+	past.planChecks()
+	return &past
+}
+
+// Await refreshes the View until nothing is Unfinished, only rejections are, or ctx ends. It returns the last View.
 func (w *Watcher) Await(ctx context.Context, tolerated Tolerance) *View {
 	w.mu.Lock()
 	w.waiting = true
 	w.mu.Unlock()
 	for {
 		v := w.Refresh(ctx)
-		if v.Unfinished(tolerated) == "" {
+		past := v.pastRejections(tolerated)
+		if past.Unfinished(tolerated) == "" {
 			return v
 		}
-		if w.askForChecks(ctx, v); backoff.Sleep(ctx, w.options.Every) != nil {
+		if w.askForChecks(ctx, past); backoff.Sleep(ctx, w.options.Every) != nil {
 			return v
 		}
 	}
