@@ -44,7 +44,7 @@ type fleet struct {
 	rule                  job.Rule
 	peers, faulty, pieces int
 	twists                []twist
-	castings              int // how many are searched, unless -castings asks for more
+	castings              int // how many are searched under -tags full, unless -castings asks for more. Otherwise at most four are
 }
 
 const all = 1 << 30
@@ -245,7 +245,7 @@ func (f fleet) each(t *testing.T, search func(*night) (states int)) {
 		t.Skip("it takes minutes; ask for it with -castings")
 	}
 	nights, states, began := f.nights(), 0, time.Now()
-	some := nights[:min(max(f.castings, *castings), len(nights))]
+	some := nights[:min(max(min(f.castings, testsize.Pick(4, all)), *castings), len(nights))]
 	for _, n := range some {
 		states += search(n)
 	}
