@@ -39,3 +39,51 @@ In the 192 that were counted, the night took 16 of its 20 reads with a stale sea
 | `hostile-seal`, 2 | 1.61 floors, 93 forged pieces sent | 1.58, 137 |
 
 These are the worst peer's figures, from one run each on four shared cores. 800 peers were not compared.
+
+## The changes since a45b5564
+
+2027-01-10, from 3e0a9b42 on, by a model reader that wrote none of the changes in this section.
+
+### The judges
+
+| Judge | Change | As strict? |
+|---|---|---|
+| `internal/audit/check.go` | One comment | Yes |
+| `internal/lab/judge.go` | Shares and the floor count only members, and there is a limit on copies read | Yes. A scenario of a45b5564 has only members, so its figures are the same, and no such scenario has changed. `--liars=0` lowers the floor, which is stricter |
+| `internal/sim/bound.go` | A node with `--regional-copy` may read its part of its region's copy | Yes. The term is 0 for any other node, and only one new test gives that flag |
+| `internal/sim/check.go` | A misled peer under a seal may give up only under `MisledAlone` | Stricter. Only the tests that run such a peer alone for two minutes set that, and each says which nodes must fail |
+
+### Three planted bugs
+
+| Bug | Verdict |
+|---|---|
+| "A follower's bytes pass for a member's", with the swarm's ban switched off | Accepted. With only the ban switched off its test passes, so the failure comes from the planted bug |
+| "A file with another time is linked", with the later copying switched off | Accepted, by the same control |
+| "Another member's read cast as a vote", moved into `isOwnVote` | **Not enough.** The move left the first place, in `suffices`, with no planted bug. The judge's table catches the bug there too, on every run, so it is planted in both places now |
+
+### Tests
+
+| Test | As strict? |
+|---|---|
+| `TestFilesInDoubtAreJudgedByTheirFactsAlone` | Yes. It keeps both rules, the empty file and the edit, and adds an edit of the empty file. It lost two assertions, and not one: those on `outgoing` and on `reclaimAlone`. Both functions are deleted |
+| `TestRotWhileTheDownloadStallsIsFound` | Yes. It has a45b5564's stalls, rot and bound of three copies. The bound now covers the whole download, which replaces the question whether another pass is due |
+| `TestAPassThatWouldEndLongBeforeTheDownloadStopsSoon` | Yes. It has the same bound, and shows by planted rot that the early checks were dropped, where the old test read their states |
+| `TestEachByteIsReadOnceWhateverTheLimit` | Stricter than `TestAnOverlappingPassLeavesLittleForTheEnd`. It allows a tenth of a copy after the download and not an eighth, and bounds all reads and the oldest check |
+| `TestTheCheckAtTheStartOfARunOutlastsOnlyAShortRest` | Stricter. The dropped test let a check outlast half a pass, and this one pins both sides of a rest of one second |
+| `TestALaterNightReadsOnlyWhatNoYoungCheckCovers` | Stricter. The checker is no longer told which files were touched. The dropped row's subject is deleted, and "a piece is wrongly said to be in place" keeps its danger |
+
+### Test functions of a45b5564 that are gone
+
+Of 2,394 functions, 50 were gone at 3e0a9b42. [The earlier reading](changed-tests-reread.md) names 41 with their heirs, and each heir that it names exists. These are the other nine.
+
+| Test | Heir or reason |
+|---|---|
+| `TestAFleetWithNoRosterWorksAsWritten` | **Restored.** No test ran such a fleet on plain files with a marker. The manual shows that command again |
+| `TestTheRecipeForAnEnvironmentWorksAsWritten` | **Restored.** Its steps had gone on unchanged inside `TestTheRecipesForSlurmWorkAsWritten`, whose other half is now `TestTheRecipeForSlurmWorksAsWritten` |
+| `TestTheFirstCommandsOfTheReadmeWorkAsWritten` | `TestACopyOfAPlainFolderWorksAsWritten`, which is new, and has the same `get`, `verify` and comparison for two versions of a folder. The commands have moved to the page on a first copy |
+| `TestAnOverlappingPassLeavesLittleForTheEnd` | `TestEachByteIsReadOnceWhateverTheLimit`; see above |
+| `TestTheOutgoingFilesAreJudgedWithoutTheOthers` | `TestFilesInDoubtAreJudgedByTheirFactsAlone`; see above |
+| `TestUpdatesWaitForTheClockSideBySide` | None. [The record waits for no clock now](one-checker.md) |
+| `TestHelpShowsTenCommonFlagsFirstAndHidesNone` | `TestHelpShowsTheCommonFlagsAndHelpAllHidesNone` |
+| `TestMirrorsWithOtherMtimesShareAJob` | `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` |
+| `TestEachOpenIssueNamesATest` | `TestEachOpenIssueIsOneRowAndNamesATest`, since the open issues became a table |

@@ -100,12 +100,12 @@ A model that wrote none of them read these changes.
 |---|---|
 | The pacer's tests | Accepted. The shares are held as closely as before, for twenty links in place of one. The bound on every wait became a bound on the next turn, since the pacer now has a queue |
 | `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` | Accepted. The case under the crash rule must now pass, and the expected failure is kept for liars |
-| The checker's tests in [watched-checks](watched-checks.md#tests-that-changed) | Only that page's table was read. It restores the stricter tests of a45b5564 |
+| The checker's tests in [watched-checks](watched-checks.md#tests-that-changed) | Accepted in [a later reading](changed-tests-read-again.md#tests) |
 | The half quorum of [exact-reads](exact-reads.md) | Accepted. It only adds a condition, so the argument stands |
 
 ## Three planted bugs that a second defence hid
 
-Nobody but their author has read these three changes.
+[A second reader](changed-tests-read-again.md#three-planted-bugs) has checked these three changes.
 
 - "A follower's bytes pass for a member's" was no longer caught, because the swarm now bans a forging follower before the core sees its piece. The bug is now planted with that ban switched off, and its test is unchanged.
 - "Another member's read cast as a vote" makes its fleet test fail either with a wrong copy or with a stalled fleet, by chance. It is now planted in `isOwnVote`, and the judge's own table must catch it. The fleet test is unchanged.

@@ -35,7 +35,7 @@ as a user who is not root, with 33 MB of its own data, on one machine with only 
 | The table of sources did not say that Python's server ignores ranges | It does now |
 | The manual said that a path must start with `/` or `./`, but `vault/` works | The sentence is gone |
 
-These were left as they are:
+These were left until [the second reading](#a-second-newcomer):
 
 - After a rollback, `Bill` has the reads of the release's first sync, beside a `Cost` of nearly nothing.
 - `status --wait` waits out its whole time beside a node that has rejected the release.
@@ -76,3 +76,24 @@ The same reader had a tool write each kind of file again in other forms, such as
 
 One refusal did not name its cause: a hosts file with bare carriage returns had "9 fields" on its first line. Such a file is now read. A list of checksums with spaces after its names
 is still refused, with the name in quotes, because a name may end in a space. The other refusals name the line or the value, or say what is missing.
+
+## A second newcomer
+
+Another model reader did each task again at 3e0a9b42, with only the README and the manual, as a user who is not root. Seven nodes had their own network namespaces, host names and disks.
+The vault was MinIO, three nodes ran the user's own sshd, and Slurm was a real one with four of those nodes in the job. Every task succeeded at the first try.
+
+mete was installed outside the checkout in two ways: with `go install` in a clone of a `file://` URL, and from the deb of `deploy/release.sh`. With each, six agents did the README's nightly sync of 32 MB, a second release and a rollback.
+Only paths were changed. All twelve copies of the second release were exact, and all twelve nodes went back.
+
+| Trip | Mend |
+|---|---|
+| `status --wait` waited out its time beside a node that had rejected the release | It exits with 1 once the vault has been checked, and every node that is not current has rejected that very version. A rejection alone proves nothing, since the node may not have seen the next release yet |
+| With two of six members running, `status` gave a time left | It says that the time is unknown, and how many members are absent |
+| `status` said that its sums may leave out nodes, though all had answered | It says so only if a known node or a member is missing, or if the fleet has `get`s that are on no roster |
+| After a rollback, `Bill` seemed to contradict `Cost` | The line says that it counts since the version's first sync |
+| `publish --dry-run` said that it would upload 34 MB, and S3 then took 8.4 MB | It says "up to" |
+| The manual gave no command to build the image | It does now |
+| The manual's output of `verify` had an old size | It is corrected |
+
+Ten of 1,272 sentences were drawn with the seed 70. The reader explained eight, and was right about those. It could not say what "36 tries at one version" were tries of, on the page about `stage`, which is rewritten.
+Nor could it explain a sentence of the known issues, about members that "must have seen the follower exit", without its paragraph.

@@ -26,6 +26,8 @@ var inFacts = []mutant{
 		"replica.TestWhatIsInherited", "room_for_a_first_liar"},
 	{"a quorum believed against more liars", "facts/judge.go", " && why.Liars >= declared.Liars", "",
 		"replica.TestAChainOfRunsBuysNoOwnReadAgainAndInheritsNoForgery", "forgery"},
+	{"another member's read suffices", "facts/judge.go", "return !Signs(j.job) || j.isOwnVote(why)", "return true",
+		"facts.TestWhatEachKindOfEvidenceIsWorth", "another member's read: the verdict is"},
 	{"another member's read cast as a vote", "facts/judge.go", "return j.isSelf(why.Reader) && (why.ExactReads", "return (why.ExactReads",
 		"facts.TestWhatEachKindOfEvidenceIsWorth", "another member's read: the verdict is"},
 	{"bytes believed that no fact names", "replica/span.go", "v.named[key] = f.Names(v.data[f.Off-s.from:][:f.Len])", "v.named[key] = true",
