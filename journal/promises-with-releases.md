@@ -38,12 +38,12 @@ Five of those have a rule of their own, and the self-test catches all 113 plante
 | **A wrong copy.** A vault kept a file's ETag across two sealed releases, and the second sync was cut short. A `get` with no usable seal then published a blend of the two. a45b5564 does so too | Seed 555267011 | Mended in 0af08ce3 |
 | **A hang.** A late follower linked only to two lying members, and never called the finished followers that its `--join` named | Variant 731168 of the audit, in 4 runs of 4 | Mended in df067ed2, and passed twice |
 | Rot that the last pass found in one small file cost its whole pack | Seeds 555267069 and 556455056 | Mended in b440950a |
-| **Saved pieces were bought again.** A release added a duplicate of a file that had one rotten piece. The job called the duplicate's sound pieces saved, and was killed. The next job kept none of them | Seed 560630092 | Open when this was written |
+| **Saved pieces were bought again.** A release added a duplicate of a file that had one rotten piece. The job called the duplicate's sound pieces saved, and was killed. The next job kept none of them | Seed 560630092 | Mended in 240487d8, with `TestTheSavedPiecesOfADuplicateOfADamagedFileAreNotBoughtAgain` |
 | A slow request was repeated, though its answer had arrived | Variant 731193, once, under a load of 700 | The rule for repeats has changed since, and the seed passed on df067ed2 |
 | The design said that any damage voids all checks, but a repair's `done` rests on older ones | Seed 556455082 | The page was wrong, and a45b5564 documents what mete does |
 | **Wrong modification times.** A tree on S3 went back to its first version. Seven agents of eight switched to the right bytes with other times than the source's | Seed 560460069 | [Mended](bugs/twin-link-keeps-old-time.md) |
 | A `get` with `--timeout 1.15s` said after 5.3 s that it was stuck, and ended after 9.9 s | Seed 560460041 | Not traced. The machine's disk was saturated |
-| A peer read one chunk alone, and four seconds later read its whole piece, as it convicted a liar | Seed 561423037 | Open, and traced by reading alone. The file had been renamed, and the peer had the piece's other chunk from an earlier job. That chunk seems to have counted as [unproved](bugs/third-host-rebuys-saved.md), so `EndUnproved` forgot the new read with it. The remedy is to keep the chunks that the vault served in that reading |
+| A peer read one chunk alone, and four seconds later read its whole piece, as it convicted a liar | Seed 561423037 | The file had been renamed, and the peer had the piece's other chunk from an earlier job as [unproved](bugs/third-host-rebuys-saved.md). `EndUnproved` then forgot all of the piece: the new read, the peer's earlier reads and its spot checks. It now forgets only the unproved chunks. `TestAPieceThatBeganUnprovedCostsEachChunkOnce` bought 20 chunks before, and buys 5 |
 | One `get` stopped as if it had had a signal, though the check sent none | Seed 556455011 | Not traced. The code has no other path to that message, and other programs shared the machine |
 
 ## Where the checks were wrong

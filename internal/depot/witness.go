@@ -260,16 +260,11 @@ func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Ha
 
 // witnessServed is witnessRead for the chunks from one offset of an extent to another that the vault gave a Reading. data is the piece's.
 func (d *Depot) witnessServed(r *Reading, e *filling, from, to int, data []byte, root dataset.Hash, partial, twice bool) (reads []facts.Fact) {
-	for from < to {
-		end := from
-		for end < to && r.served(e, end) {
-			end = min(d.job.Layout.BilledEnd(e.Extent, end), to)
-		}
+	for from, end := range d.runsOf(e, from, to, func(offset int) bool { return r.served(e, offset) }) {
 		if end-from < e.Size {
 			root = dataset.Hash{}
 		}
 		reads = append(reads, d.witnessRead(e.File, e.Offset+int64(from), e.Of(data)[from:end], root, partial, twice)...)
-		from = d.job.Layout.BilledEnd(e.Extent, end)
 	}
 	return reads
 }

@@ -117,7 +117,7 @@ func (v *Vault) finish(r *pieceRead) {
 	v.onDisk.Add(1)
 	if reads := v.depot.NoteOwnRead(r.Reading, read.Data, read.Root); r.Unproved() {
 		read.Unproved = true
-		v.depot.EndUnproved(r.Reading)
+		v.depot.EndUnproved(r.Reading, read.Data)
 	} else {
 		v.depot.LogPiece(r.Piece, read.Root, reads...)
 	}

@@ -106,7 +106,7 @@ func readAs(t *testing.T, d *depot.Depot, j *job.Job, piece int, data []byte) (s
 	}
 	s := step.Store{Held: step.Held{Index: piece, Root: j.Root(piece, r.Data), Settled: !r.Unproved()}, Data: r.Data}
 	if d.NoteOwnRead(r, r.Data, s.Root); r.Unproved() {
-		d.EndUnproved(r)
+		d.EndUnproved(r, r.Data)
 	} else if facts.Credulous(j) {
 		s.Why = step.Told
 	} else if j.Rule.Signed() {
