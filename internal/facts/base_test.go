@@ -67,3 +67,22 @@ func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
 		t.Errorf("%d nights had the bases %v", nights, bases)
 	}
 }
+
+// A peer gets the pieces of one large file in no order, and then publishes it.
+func BenchmarkTheFactsOfAFirstCopy(b *testing.B) {
+	const pieces, size = 20_000, 2000
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: size, PieceChunks: 1, Rule: job.Crash, Files: []dataset.File{{Size: pieces * size, Object: "/data/archive", Version: `"5f3a1c-2625a00"`}}})
+	check(b, err)
+	order, key, why := rand.Perm(pieces), Key(j.Files[0]), &Evidence{Kind: Told, Job: IDOf(j.ID)}
+	for b.Loop() {
+		folder := state.At(memfs.New(), "/out")
+		check(b, folder.Create())
+		l, err := Open(folder)
+		check(b, err)
+		for _, piece := range order {
+			check(b, l.Add(Fact{key, int64(piece) * size, size, j.HasherOf(0), dataset.Hash{1, byte(piece)}, why}))
+		}
+		check(b, l.Compact(j, Terms{}, nil, nil))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*pieces), "ns/piece")
+}

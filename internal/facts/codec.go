@@ -143,7 +143,7 @@ func (c *coder) hasher(h *job.Hasher) {
 
 // fact codes a fact's file, range and hash. The Hasher has been coded before.
 func (c *coder) fact(f *Fact, previous Fact) {
-	sameFile := f.File == previous.File
+	sameFile := !c.reading && (f.File == previous.File || *f.File == *previous.File)
 	if c.flags(&sameFile); sameFile && c.reading {
 		f.File = previous.File
 	} else if !sameFile {

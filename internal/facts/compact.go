@@ -20,52 +20,6 @@ import (
 // keptWide is how many of the retractions that name no file are kept once they have been applied. They may still cover facts in the logs of older copies.
 const keptWide = 64
 
-// Prune returns a file's facts without those that are void, and those whose bytes have a later or handier fact of the same strength.
-func (j *Judge) Prune(file int, facts []Fact) (kept []Fact) {
-	if facts = slices.DeleteFunc(facts, j.void); len(facts) < 2 {
-		return facts
-	}
-	type class struct {
-		file dataset.File
-		why  Evidence
-	}
-	type extent struct {
-		off, len int64
-		hasher   job.Hasher
-	}
-	proved := map[extent]dataset.Hash{}
-	for _, f := range facts {
-		if (f.Why.Kind == Sealed || f.Why.Kind == Summed) && j.Same(file, f) {
-			proved[extent{f.Off, f.Len, f.Hasher}] = f.Hash
-		}
-	}
-	handiness := func(f Fact) (n int) {
-		for _, good := range []bool{j.Unchallenged(f), !f.Why.Partial, f.Why.Twice, IsRoot(j.job, file, f)} {
-			if n *= 2; good {
-				n++
-			}
-		}
-		return n
-	}
-	slices.Reverse(facts)
-	slices.SortStableFunc(facts, func(a, b Fact) int { return handiness(b) - handiness(a) })
-	covered := map[class]Runs{}
-	for _, f := range facts {
-		if hash, ok := proved[extent{f.Off, f.Len, f.Hasher}]; ok && hash != f.Hash && f.Why.Guessed {
-			continue
-		}
-		c := class{*f.File, *f.Why}
-		c.file.ModTime, c.why.At, c.why.Job, c.why.Seal, c.why.Origin = 0, 0, 0, 0, Origin{}
-		c.why.Partial, c.why.Twice, c.why.Final = false, false, false
-		if runs := covered[c]; !runs.Cover(f.Off, f.End()) {
-			runs.Add(f.Off, f.End())
-			covered[c], kept = runs, append(kept, f)
-		}
-	}
-	slices.Reverse(kept)
-	return kept
-}
-
 // Compact follows the publishing of a job's copy. It keeps only the facts about that copy, and makes them Final.
 // Any other facts go to the heirs, which are the logs of unfinished jobs whose files are still kept.
 func (l *Log) Compact(j *job.Job, t Terms, read ReadFunc, heirs []*Log) error {
@@ -216,7 +170,7 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 			older, err1 := base.Of(file)
 			newer, err2 := tail.Of(file)
 			if done.err = cmp.Or(done.err, err1, err2); len(older)+len(newer) > 0 {
-				facts, more := c.judge.conclude(file, append(older, newer...), c.readInTurn, c.was.Clock)
+				facts, more := c.judge.conclude(file, slices.Insert(newer, 0, older...), c.readInTurn, c.was.Clock)
 				done.facts, done.retractions = append(done.facts, c.judge.Prune(file, facts)...), append(done.retractions, more...)
 			}
 		}
@@ -265,8 +219,13 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 func (j *Judge) conclude(file int, facts []Fact, read ReadFunc, at int64) ([]Fact, []Retraction) {
 	facts = slices.DeleteFunc(facts, func(f Fact) bool { return j.void(f) && j.void(j.finish(file, f)) })
 	extents := j.unsure(file, facts)
+	var last Fact
 	for n, f := range facts {
-		facts[n] = j.finish(file, f)
+		if f.File == last.File && f.Why == last.Why && len(j.wide)+len(j.byName) == 0 { // only a retraction tells one range from another
+			facts[n].Why = facts[n-1].Why
+		} else {
+			last, facts[n] = f, j.finish(file, f)
+		}
 	}
 	return j.displace(file, facts, extents, read, at)
 }

@@ -16,12 +16,15 @@ type ReadFunc func(file int, offset int64, buf []byte) error
 // unsure returns the numbers of a file's extents whose facts may not all name the same bytes. The facts of one job agree
 // unless their roots differ, and so do all that are Final. Two such groups agree if each has the same root.
 func (j *Judge) unsure(file int, facts []Fact) (extents []int64) {
+	if len(facts) < 2 {
+		return nil
+	}
 	type claim struct {
 		extent int64
 		group  ID
 		root   dataset.Hash // zero if the fact has another kind of hash
 	}
-	size, claims := int64(j.job.Layout.PieceSize()), make([]claim, 0, 4)
+	size, claims := int64(j.job.Layout.PieceSize()), make([]claim, 0, len(facts))
 	for _, f := range facts {
 		if f.Why.Partial || !j.Same(file, f) { // a part never becomes Final, and so can be Overruled
 			continue
@@ -39,7 +42,10 @@ func (j *Judge) unsure(file int, facts []Fact) (extents []int64) {
 	}
 	// Each group begins with a root, if it has one.
 	slices.SortFunc(claims, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(a.extent, b.extent), cmp.Compare(a.group, b.group), slices.Compare(b.root[:], a.root[:]))
+		if a.extent != b.extent {
+			return cmp.Compare(a.extent, b.extent)
+		}
+		return cmp.Or(cmp.Compare(a.group, b.group), slices.Compare(b.root[:], a.root[:]))
 	})
 	var first claim
 	for n, c := range claims {

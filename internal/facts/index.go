@@ -94,8 +94,11 @@ func (x *Index) Of(file int) (facts []Fact, err error) {
 	return facts, nil
 }
 
-// Close removes the temporary file.
-func (x *Index) Close() { _ = x.file.Close() }
+// Close empties the index, and removes its temporary file.
+func (x *Index) Close() {
+	_ = x.file.Close()
+	*x = Index{}
+}
 
 // ByFile yields the runs of a record's facts that are about one file.
 func ByFile(facts []Fact) func(yield func([]Fact) bool) {

@@ -154,6 +154,7 @@ type Log struct {
 	mu      sync.Mutex // never held during I/O
 	summary Summary
 	batches map[batchKey]*batch
+	latest  *batch // the one that was last added to, if that is still open
 	frames  []byte // that have yet to be written
 	urgent  bool   // they have a retraction
 }
@@ -206,14 +207,17 @@ func (l *Log) Retractions() []Retraction {
 func (l *Log) Add(facts ...Fact) error {
 	l.mu.Lock()
 	for _, f := range facts {
-		key := batchKey{*f.Why, f.Hasher}
-		b := l.batches[key]
-		if b == nil {
-			b = newBatch(f.Why, f.Hasher)
-			l.batches[key] = b
+		b := l.latest
+		if b == nil || b.last.Hasher != f.Hasher || b.last.Why != f.Why && *b.last.Why != *f.Why {
+			key := batchKey{*f.Why, f.Hasher}
+			if b = l.batches[key]; b == nil {
+				b = newBatch(f.Why, f.Hasher)
+				l.batches[key] = b
+			}
+			l.latest = b
 		}
 		if b.add(f); len(b.bytes) >= recordTarget {
-			l.endBatch(key)
+			l.endBatch(batchKey{*f.Why, f.Hasher})
 		}
 		l.summary.Clock, l.summary.Compacted = max(l.summary.Clock, f.Why.At), false
 	}
@@ -228,6 +232,7 @@ func (l *Log) Add(facts ...Fact) error {
 func (l *Log) endBatch(key batchKey) {
 	l.frames = framer.Append(l.frames, l.batches[key].bytes, nil)
 	delete(l.batches, key)
+	l.latest = nil
 }
 
 // Retract keeps a retraction as of the next Sync, and moves the clock past it. It does not wait for the disk.
