@@ -64,6 +64,11 @@ type holding struct {
 	own     bool      // and its piece was then whole, so that it counts as this peer's own read
 	savedBy []terms   // the runs that called it saved
 	readBy  terms
+
+	// renamed says that its file has been renamed under a seal, and that no run has saved it since. Only a manifest shows it to be that file's.
+	renamed bool
+	// pieces are the longer ones in which it was paid for or saved, as ranges of its file's chunks. One hash names all of such a piece.
+	pieces [][2]int
 }
 
 // owed reports whether a run on these terms has proof of the chunk, and so must not ask the vault for it.
@@ -76,6 +81,8 @@ func (h *holding) owed(now terms) bool {
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
 		switch {
+		case h.renamed && now.proof == noProof:
+			return false
 		case now.level < 2 && now.proof >= vaultsSeal:
 			return true
 		case !comparable(was):
@@ -164,7 +171,7 @@ func (s *sequence) rename(name string) {
 	for _, disk := range s.disks {
 		for id, h := range disk {
 			if id.content == content {
-				*h = holding{savedBy: slices.DeleteFunc(h.savedBy, func(was terms) bool {
+				*h = holding{pieces: h.pieces, renamed: s.now.proof >= vaultsSeal, savedBy: slices.DeleteFunc(h.savedBy, func(was terms) bool {
 					return was.proof != s.now.proof || was.proof == noProof || was.level == 2 || s.now.level == 2
 				})}
 			}
@@ -172,8 +179,8 @@ func (s *sequence) rename(name string) {
 	}
 }
 
-// longestPiece is in chunks. Damage costs the piece around it.
-const longestPiece = 12
+// Damage costs the piece around it. Up to shortPiece chunks, the model does not look at where the pieces lie.
+const shortPiece = 12
 
 // damage flips a bit of one chunk, wherever a peer's disk has it in its place.
 func (s *sequence) damage(p *Peer, content string) {
@@ -190,8 +197,8 @@ func (s *sequence) damage(p *Peer, content string) {
 			return nil
 		})
 	}
-	maps.DeleteFunc(s.disks[p.Name], func(id chunkID, _ *holding) bool {
-		return id.content == content && max(id.nth-nth, nth-id.nth) < longestPiece
+	maps.DeleteFunc(s.disks[p.Name], func(id chunkID, h *holding) bool {
+		return id.content == content && (max(id.nth-nth, nth-id.nth) < shortPiece || slices.ContainsFunc(h.pieces, func(p [2]int) bool { return p[0] <= nth && nth < p[1] }))
 	})
 }
 
@@ -242,7 +249,7 @@ func (s *sequence) stop(p *Peer, how ending) {
 	if p.Stop(); p.Count(DoneEvent) > 0 {
 		p.AwaitDone()
 		for _, h := range s.disks[p.Name] { // only this run's record is left
-			h.savedBy, h.own, h.readBy = []terms{s.now}, h.own && (h.readBy == s.now || h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
+			h.savedBy, h.renamed, h.own, h.readBy = []terms{s.now}, false, h.own && (h.readBy == s.now || h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
 		}
 		return
 	}
@@ -265,7 +272,7 @@ func (s *sequence) noteDurable(p *Peer) {
 		for _, r := range e.Ranges {
 			for _, id := range ids[r[0]:r[1]] {
 				h := s.holding(p.Name, id)
-				h.savedBy = append(h.savedBy, s.now)
+				h.savedBy, h.renamed = append(h.savedBy, s.now), false
 			}
 		}
 	}
@@ -282,6 +289,9 @@ func (s *sequence) noteDurable(p *Peer) {
 		for _, id := range chunks {
 			h := s.holding(p.Name, id)
 			h.own = h.own || whole || h.paid && h.readBy == s.now && slices.Contains(h.savedBy, s.now)
+			if at.Chunks > shortPiece && !at.Pack && (h.paid && h.readBy == s.now || slices.Contains(h.savedBy, s.now)) {
+				h.pieces = append(h.pieces, [2]int{chunks[0].nth, chunks[0].nth + at.Chunks})
+			}
 		}
 	}
 }
@@ -355,9 +365,11 @@ func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 // In 10660 a peer reads under a seal that was made without the vault, finishes twice with no seal, and then moves to the direct rule.
 // In 40002 a sealed copy is damaged, and a job with no liars then brings a hash.
 // In 7100016 a changed file is partly saved under a seal that was made without the vault, and the next such seal has another piece size.
+// In 9400116 a file is changed and then renamed, and its first version was taken for the likeliest guess.
+// 7200811 and 9400461 showed errors of the model: a piece of 16 chunks is damaged, and a renamed file loses its seal before that has judged it.
 func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016} {
+	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016, 7200811, 9400116, 9400461} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"sort"
 
@@ -86,7 +87,13 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) }
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
 	all = slices.Concat(foreign, own)
-	slices.SortStableFunc(all, func(f, g facts.Fact) int { return cmp.Compare(f.Why.At, g.Why.At) }) // the records of one write are in no order
+	age := func(f facts.Fact) int64 { // what is known under a former name is older than all the rest
+		if f.File.Name != b.is.Name {
+			return f.Why.At - math.MaxInt64
+		}
+		return f.Why.At
+	}
+	slices.SortStableFunc(all, func(f, g facts.Fact) int { return cmp.Compare(age(f), age(g)) }) // the records of one write are in no order
 	for _, f := range all {
 		if !slices.Contains(b.versions, f.File.Version) && !f.Why.Guessed {
 			b.versions = append(b.versions, f.File.Version)
