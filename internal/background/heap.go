@@ -33,6 +33,8 @@ func limitFor(live, overhead, files uint64) uint64 {
 	promised := files/filesPerStep + 1
 	if files > 0 && live <= promised*step { // each collection must scan a long list
 		roomy = overhead + 2*live
+	} else if files > 0 { // past the promised steps, the room for garbage grows gradually
+		return min(roomy, tight+(live-promised*step)/2)
 	}
 	room := uint64(max(int64(stepsFor(live, files)*step-uncounted)-mapped.Load(), 0))
 	return max(tight, min(max(roomy, min(leastLimit, room-min(room, peakMargin))), room))

@@ -13,6 +13,9 @@ func TestTheLimitLeavesRoomInProportionAndKeepsToThePromise(t *testing.T) {
 		if live <= 300*mib && limitFor(live, overhead, 700_000) < overhead+live+live/3 {
 			t.Fatalf("with %d MiB live, a job that is too large for one step is held to that", live/mib)
 		}
+		if leap := int64(limitFor(live+mib, overhead, 500_000)) - int64(limitFor(live, overhead, 500_000)); leap > 2*mib {
+			t.Fatalf("with %d MiB live, one more raises the limit by %d MiB", live/mib, leap/mib)
+		}
 		if live <= 165*mib && limit+uncounted > 256*mib || live <= 390*mib && limit+uncounted > 512*mib {
 			t.Fatalf("with %d MiB live, the limit is %d MiB", live/mib, limit/mib)
 		}

@@ -5,6 +5,6 @@ func (d *Depot) PassAssumed(piece int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.assumed[piece] {
-		d.pass(d.unchecked[piece])
+		d.pass(d.unchecked.byPiece[piece])
 	}
 }

@@ -12,16 +12,19 @@ import (
 
 // Previous says what a finished copy has under the names of a job's files. The zero value has nothing.
 type Previous struct {
-	sizes []int64 // by the job's file
-	same  bitset.Set
+	files       []dataset.File // the job's
+	sized, same bitset.Set     // those that had the size that they have now, and the version too
+	sizes       map[int]int64  // of the others
 }
 
 // Size returns that of a file's previous version, or 0 if there is none, and whether the vault says that it is still the same.
 func (p Previous) Size(file int) (size int64, same bool) {
 	if p.sizes == nil {
 		return 0, false
+	} else if p.sized.Has(file) {
+		return p.files[file].Size, p.same.Has(file)
 	}
-	return p.sizes[file], p.same.Has(file)
+	return p.sizes[file], false
 }
 
 // ShareableFiles returns the files of the finished copy at out that all members of job j may see.
@@ -44,21 +47,21 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's
 	}
 	var mu sync.Mutex
-	p, byName := Previous{make([]int64, len(j.Files)), bitset.New(len(j.Files))}, dataset.NewIndex(j.Files)
+	p, byName := Previous{j.Files, bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]int64{}}, dataset.NewIndex(j.Files)
 	compare := func(page *decodedPage) {
-		find, same := byName.Finder(), make([]int, 0, len(page.files))
-		for i := range page.files {
-			was := &page.files[i]
-			if file, ok := find(was.Name); ok && !was.Seal {
-				if p.sizes[file] = was.Size; was.Same(j.Files[file]) {
-					same = append(same, file)
-				}
-			}
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		for _, file := range same {
-			p.same.Add(file)
+		find := byName.Finder()
+		for i := range page.files {
+			was := &page.files[i]
+			if file, ok := find(was.Name); !ok || was.Seal {
+				continue
+			} else if was.Size != j.Files[file].Size {
+				p.sizes[file] = was.Size
+			} else {
+				p.sized.Add(file)
+				p.same.Put(file, was.Same(j.Files[file]))
+			}
 		}
 	}
 	if old.id == j.ID {

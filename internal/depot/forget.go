@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/store"
@@ -30,12 +31,17 @@ func Disown(s *store.Store, r *store.Recovered, from, to int) {
 	s.Append(forgetting(from, to))
 }
 
-// Forget lets go, for good, of what earlier reads left of the pieces from from to to-1.
-func (d *Depot) Forget(from, to int) {
+// Forget lets go, for good, of what earlier reads left of the pieces from from to to-1. If from is a pack,
+// sealed may have the true root of each of its files. The files that have theirs are then not bought again.
+func (d *Depot) Forget(from, to int, sealed ...dataset.Hash) {
 	d.retractPieces(facts.Forgotten, from, to)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.forgetInJob(forgetting(from, to))
+	if d.forgetInJob(forgetting(from, to)); len(sealed) > 0 {
+		members := EncodeMembers(d.job, sealed)
+		KeepMembers(d.Store, from, members)
+		d.keepMembers(from, members)
+	}
 }
 
 // forgetInJob records a forgetRecord and carries it out. Later jobs still judge those bytes by their facts. The lock is held.

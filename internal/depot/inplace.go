@@ -20,6 +20,14 @@ import (
 // PublishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same versions of the same files.
 func PublishedAlike(out string, j *job.Job) bool { return publishedAlike(out, j, dataset.File.Same) }
 
+// PublishedUnlike reports whether the copy at out is surely that of a finished job other than j, and has other files.
+func PublishedUnlike(out string, j *job.Job) bool {
+	old, err := ReadOutline(out)
+	return err == nil && old.Published && old.id != j.ID && !old.lists(j, func(a, b dataset.File) bool {
+		return a.Name == b.Name && a.Size == b.Size && a.Version == b.Version && a.Mode == b.Mode && a.Link == b.Link
+	})
+}
+
 // publishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same files.
 // It builds no list of files, and stops at the first that differs.
 func publishedAlike(out string, j *job.Job, same func(a, b dataset.File) bool) bool {
@@ -40,7 +48,12 @@ func standsAlike(out string, j *job.Job) bool {
 
 func recordsAlike(out string, j *job.Job, same func(a, b dataset.File) bool) bool {
 	old, err := ReadOutline(out)
-	return err == nil && old.Count == len(j.Files) && !old.mayHavePage(func(p *decodedPage) bool {
+	return err == nil && old.lists(j, same)
+}
+
+// lists reports whether the record has the files of a job.
+func (r *Outline) lists(j *job.Job, same func(a, b dataset.File) bool) bool {
+	return r.Count == len(j.Files) && !r.mayHavePage(func(p *decodedPage) bool {
 		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], same)
 	})
 }

@@ -78,7 +78,8 @@ func (d *Depot) PutUnread(e step.Store, unread []dataset.Hash) error {
 func (d *Depot) assume(p step.Held) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unchecked[p.Index], d.assumed[p.Index] = store.Piece{Index: p.Index, Root: p.Root}, true // the sync that saves it will call it settled
+	d.unchecked.set(p.Index, store.Piece{Index: p.Index, Root: p.Root}) // the sync that saves it will call it settled
+	d.assumed[p.Index] = true
 }
 
 // rangesBeside returns the extents of a piece that do not stay.
@@ -156,7 +157,7 @@ func (d *Depot) PassUnread() bool {
 	defer d.mu.Unlock()
 	some := len(d.assumed) > 0
 	for piece := range d.assumed {
-		d.pass(d.unchecked[piece])
+		d.pass(d.unchecked.byPiece[piece])
 	}
 	return some
 }

@@ -30,10 +30,10 @@ type witness struct {
 
 	mu      sync.Mutex
 	marks   Marks
-	settles []settle            // that the next sync turns into facts
-	members map[int]MemberRoots // of the packs that are still to gain evidence
-	proven  bitset.Set          // see Legacy
-	idle    bool                // the copy was finished before this run, and no piece has been written since
+	settles []settle               // that the next sync turns into facts
+	members shrinking[MemberRoots] // of the packs that are still to gain evidence
+	proven  bitset.Set             // see Legacy
+	idle    bool                   // the copy was finished before this run, and no piece has been written since
 }
 
 type settle struct {
@@ -187,8 +187,8 @@ func (d *Depot) keepRootsFor(piece int, has facts.Kind, members MemberRoots) {
 	w := &d.witness
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if delete(w.members, piece); more {
-		w.members[piece] = members
+	if w.members.delete(piece); more {
+		w.members.set(piece, members)
 	}
 }
 
@@ -228,7 +228,7 @@ func (d *Depot) membersOf(piece int, root dataset.Hash) (members MemberRoots, kn
 		return nil, true
 	}
 	d.witness.mu.Lock()
-	members = d.witness.members[piece]
+	members = d.witness.members.byPiece[piece]
 	d.witness.mu.Unlock()
 	roots := make([]dataset.Hash, len(members)/d.job.RootSize())
 	for nth := range roots {

@@ -63,3 +63,37 @@ func TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack(t *testing.T) {
 		})
 	}
 }
+
+// A peer saves its own read of a pack before the seal's table has come. One file of that read was damaged on its way.
+func TestAPackThatALateTableRefutesCostsOnlyItsDamagedFile(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		names := []string{"a", "b", "c"}
+		for _, name := range names {
+			f.Vault.Put(name, Chunks(1, name)[:100])
+		}
+		f.Vault.Put("large", Chunks(200, "large"))
+		data := filepath.Join(f.Dir, DataName)
+		f.Mete("seal", f.Vault.URL("sealer"), "--from", data, "--out", filepath.Join(data, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(8*ChunkSize))
+		flipper, packSaved := new(Flipper), make(chan struct{})
+		flipper.Once("/b", 1, ChunkSize)
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if strings.HasSuffix(r.URL.Path, "/.mete.seal") && strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") && f.Peers[0].Count(`"event":"start"`) > 0 {
+				select {
+				case <-packSaved:
+				case <-r.Context().Done():
+				}
+			}
+			flipper.Serve(w, r, next)
+		})
+		f.Vault.TakeBill()
+		f.Peers.Get("--faults", "crash")
+		saved := Until(func() bool { return slices.Contains(savedChunks(f.Peers[0]), 1) })
+		if close(packSaved); !saved {
+			f.Fatalf("the pack was not saved before the table came:\n%s", f.Peers[0].Output())
+		}
+		f.Peers.AwaitDone()
+		if bill := f.Vault.TakeBill().ByFile; bill["a"] != 1 || bill["b"] != 2 || bill["c"] != 1 {
+			t.Errorf("the vault served %v, where only b was damaged", bill)
+		}
+	})
+}

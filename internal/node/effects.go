@@ -101,7 +101,7 @@ func (n *Node) start(effect step.Effect) {
 		n.reads.CancelChunk(e.Chunk)
 	case step.Forget:
 		n.doubt.Raise()
-		n.depot.Forget(e.From, e.To)
+		n.depot.Forget(e.From, e.To, e.Sealed...)
 	case step.Retract:
 		n.depot.Retract(e)
 	case step.Settle:

@@ -7,6 +7,7 @@ import (
 
 	"mete/internal/digest"
 	"mete/internal/protocol/step"
+	"mete/internal/readback"
 )
 
 // Nothing is published, called done or announced to the fleet until each of its bytes has been read from the disk
@@ -86,17 +87,19 @@ func (d *Disk) finishPass(published bool) bool {
 	return len(wrong)+len(unread) == 0
 }
 
-// digests follows the move into place. It looks at the copy once more, since publishing takes a while, and returns each file's digest.
-func (d *Disk) digests() ([]digest.Sum, bool) {
+// digests follows the move into place. It looks at the copy once more, since publishing takes a while, and returns the digests of its files and of the whole.
+func (d *Disk) digests() (sums readback.Digests, whole digest.Sum, ok bool) {
 	for range maxFailures {
 		if !d.finishPass(true) {
-			return nil, false
-		} else if sums, ok := d.checker.Digests(d.ctx); ok {
-			return sums, true
+			return sums, whole, false
+		} else if sums, ok = d.checker.Digests(d.ctx); ok {
+			if whole, ok = sums.Whole(); ok {
+				return sums, whole, true
+			}
 		}
 	}
 	d.host.Stop(fmt.Errorf("a temporary file beside %s keeps losing what was written to it: %w", d.cfg.Out, step.ErrBadDisk))
-	return nil, false
+	return sums, whole, false
 }
 
 // found takes the pieces that a pass has found wrong.

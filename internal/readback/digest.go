@@ -59,60 +59,75 @@ func (c *Checker) KeptBytes() (bytes int64) {
 	return bytes
 }
 
-// Digests returns the digest of each file that digest.Covers. It reports false unless every piece is checked.
-func (c *Checker) Digests(ctx context.Context) (sums []digest.Sum, ok bool) {
-	sums = make([]digest.Sum, len(c.Layout.Files))
-	empty := digest.Sum(digest.NewHash().Sum(nil))
-	for file := range sums {
-		sums[file] = empty
-	}
+// Digests are those of a checked copy's files. Its methods may be called concurrently.
+type Digests struct{ *byFile }
+
+// Digests reports false unless every piece is checked.
+func (c *Checker) Digests(ctx context.Context) (_ Digests, ok bool) {
+	d := Digests{c.newByFile()}
 	var failed atomic.Bool
 	c.eachUnit(ctx, func(u *unit) {
-		if !c.join(u, sums) {
+		if d.places[u.first] = c.join(u); d.places[u.first] == 0 {
 			failed.Store(true)
 		}
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return sums, !failed.Load() && ctx.Err() == nil && c.unchecked == 0
+	return d, !failed.Load() && ctx.Err() == nil && c.unchecked == 0
 }
 
-// join fills in the digests of a unit's files.
-func (c *Checker) join(u *unit, sums []digest.Sum) (ok bool) {
+var emptyDigest = digest.SumOf(nil)
+
+// Of returns the digest of a file that digest.Covers. It reports false if the disk has lost that meanwhile.
+func (d Digests) Of(file int) (_ digest.Sum, ok bool) {
+	if d.layout.Files[file].Size == 0 {
+		return emptyDigest, true
+	}
+	return d.of(file)
+}
+
+// Whole returns the digest of the dataset, likewise.
+func (d Digests) Whole() (_ digest.Sum, ok bool) {
+	var failed atomic.Bool
+	whole := digest.Of(d.layout.Files, func(file int) digest.Sum {
+		sum, ok := d.Of(file)
+		if !ok {
+			failed.Store(true)
+		}
+		return sum
+	})
+	return whole, !failed.Load()
+}
+
+// join returns where the spool has the digests of a unit's files, or zero if it has lost a part.
+func (c *Checker) join(u *unit) (at place) {
 	c.mu.Lock()
 	kept := u.sum
 	c.mu.Unlock()
-	file := c.Layout.Piece(int(u.first)).File
 	if kept != nil {
-		sums[file] = *kept
-		return true
+		return c.parts.put(kept[:])
+	} else if u.end-u.first == 1 {
+		_, at = c.partOf(int(u.first), nil)
+		return at
 	}
-	if u.end-u.first == 1 {
-		part, ok := c.partOf(int(u.first), nil)
-		for e := range c.Layout.Extents(int(u.first)) {
-			part = part[copy(sums[e.File][:], part):]
-		}
-		return ok
-	}
-	sums[file] = digest.Join(c.Layout.Files[file].Size, func(yield func(digest.Part) bool) {
+	sum := digest.Join(c.Layout.Files[c.Layout.Piece(int(u.first)).File].Size, func(yield func(digest.Part) bool) {
 		var part digest.Part
-		var last place
 		for index := int(u.first); index < int(u.end); index++ {
-			at := c.piece(index).part
-			if at != 0 && at == last {
+			if at != 0 && c.piece(index).part == at {
 				continue // it shares the last part
-			}
-			last = at
-			if part, ok = c.partOf(index, part); !ok || !yield(part) {
+			} else if part, at = c.partOf(index, part); at == 0 || !yield(part) {
 				return
 			}
 		}
 	})
-	return ok
+	if at == 0 {
+		return 0
+	}
+	return c.parts.put(sum[:])
 }
 
-// partOf returns a piece's part, in buf if it fits. If the spool has lost it, the next pass will work it out again.
-func (c *Checker) partOf(index int, buf []byte) (digest.Part, bool) {
+// partOf returns a piece's part, in buf if it fits, and its place. If the spool has lost it, that is zero, and the next pass will work it out again.
+func (c *Checker) partOf(index int, buf []byte) (digest.Part, place) {
 	was := c.piece(index)
 	part, ok := c.parts.get(was.part, buf)
 	c.mu.Lock()
@@ -123,5 +138,8 @@ func (c *Checker) partOf(index int, buf []byte) (digest.Part, bool) {
 		c.units[p.unit].kept = false
 		c.set(index, unchecked)
 	}
-	return part, ok
+	if !ok {
+		return nil, 0
+	}
+	return part, was.part
 }

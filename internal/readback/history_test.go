@@ -46,11 +46,11 @@ func (v *version) Unpin(int) error      { return nil }
 func (v *version) UnpinPack(piece int) (tripwire.Stamp, error) { return v.PackStamp(piece, nil), nil }
 func (v *version) CheckCachedFile(int, []byte) error           { return nil }
 
-func (v *version) PackStamp(piece int, byFile []tripwire.Stamp) (all tripwire.Stamp) {
+func (v *version) PackStamp(piece int, each func(int, tripwire.Stamp)) (all tripwire.Stamp) {
 	for e := range v.layout.Extents(piece) {
 		one, _ := tripwire.StampOf(v.Path(e.File))
-		if all.Changed += one.Changed; byFile != nil {
-			byFile[e.File] = one
+		if all.Changed += one.Changed; each != nil {
+			each(e.File, one)
 		}
 	}
 	return all
@@ -114,7 +114,7 @@ func (v *version) finish() []int {
 	must(v.t, err)
 	if sums, ok := v.Digests(v.t.Context()); wrong == nil {
 		for file, truth := range v.truth {
-			if !ok || sums[file] != digest.SumOf(truth) {
+			if sum, known := sums.Of(file); !ok || !known || sum != digest.SumOf(truth) {
 				v.t.Errorf("the digest of file %d is wrong, or missing (%t)", file, !ok)
 			}
 		}

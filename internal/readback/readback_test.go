@@ -162,8 +162,8 @@ func (c *copying) repair() []int {
 	}
 	sums, ok := c.Digests(c.t.Context())
 	for file, truth := range c.truth {
-		if !ok || sums[file] != blake3.Sum256(truth) {
-			c.t.Errorf("the digest of file %d is %v, %t", file, sums[file], ok)
+		if sum, known := sums.Of(file); !ok || !known || sum != blake3.Sum256(truth) {
+			c.t.Errorf("the digest of file %d is %v, %t", file, sum, ok)
 		}
 		if stored, _ := os.ReadFile(c.Path(file)); !bytes.Equal(stored, truth) {
 			c.t.Errorf("file %d passed with wrong bytes", file)

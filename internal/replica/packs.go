@@ -77,6 +77,7 @@ func (h *importer) recordPacks() {
 	if h.members == nil || h.known == nil {
 		return
 	}
+	h.known.close()
 	records := len(h.job.Files)*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
 	background.MakeRoom(2 * records)
 	h.store.ExpectRecords(len(h.held), records)
@@ -111,10 +112,7 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 			delete(h.present, piece)
 		}
 		all.root = job.JoinRoots(roots)
-		members := depot.EncodeMembers(h.job, roots)
-		if depot.NotePack(h.store, all.root, members); h.job.Rule == job.Seal {
-			h.packs[all.root] = members
-		}
+		depot.NotePack(h.store, all.root, depot.EncodeMembers(h.job, roots))
 		h.hold(piece, all)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"mete/internal/dataset"
@@ -65,11 +66,11 @@ func (h *importer) rebuildTable(kept []byte, finishedAlike bool) error {
 	table := make([]byte, j.Files[len(j.Files)-1].Size)
 	copy(table, kept)
 	for piece, root := range h.store.Roots(0, first) {
-		pack := j.Layout.Piece(piece).Pack
+		extents := slices.Collect(j.Layout.Extents(piece))
 		for nth, at := range j.TableOffsets(piece) {
 			entry := root
-			if pack {
-				entry = h.packs[root].Root(j, nth)
+			if len(extents) > 1 && root != (dataset.Hash{}) {
+				entry = cmp.Or(h.packs[root].Root(j, nth), h.members.of(extents[nth].File).root)
 			}
 			if entry != (dataset.Hash{}) {
 				copy(table[at:], entry[:])

@@ -39,6 +39,9 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (w way
 		return w, err
 	}
 	w.storedAs, w.terms = j, depot.JudgementOf(j, p, log.Retractions)
+	if depot.PublishedUnlike(out, j) { // which spares the memory for a second list of files
+		return w, state.Bytes(state.LastNight).Remove(out)
+	}
 	last, err := Recover(ctx, out)
 	if last == nil || err != nil {
 		return w, err

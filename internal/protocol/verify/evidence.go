@@ -221,7 +221,7 @@ func (s *State) Chunk(chunk int64, data []byte) {
 
 // forget lets go of what earlier reads of some pieces gave, or reading them again would give the same.
 func (s *State) forget(from, to int) {
-	s.out.Emit(step.Forget{From: from, To: to})
+	s.out.Emit(step.Forget{From: from, To: to, Sealed: s.members[from]})
 	maps.DeleteFunc(s.truths, func(chunk int64, _ dataset.Hash) bool {
 		i, _ := s.Job.Layout.Locate(chunk)
 		return from <= i && i < to

@@ -13,11 +13,3 @@ func (v *View) Sealed(i int, root dataset.Hash) bool {
 
 // Borrow is Offer for the bytes of a node outside the job, whom the declaration of faults does not cover. It reports whether they were taken.
 func (s *State) Borrow(c step.Copy) bool { return s.Sealed(c.Piece(), c.Root()) && s.Offer(c) }
-
-// SealedRoots returns what the seal's table says of each file of a pack, or nil if that is not known yet.
-func (s *State) SealedRoots(i int) []dataset.Hash {
-	if !s.Sealed(i, s.truth[i]) {
-		return nil
-	}
-	return s.Job.SealedRoots(i, s.table)
-}
