@@ -15,6 +15,7 @@ import (
 
 	"mete/internal/event"
 	"mete/internal/seal"
+	"mete/internal/testsize"
 )
 
 // These tests are of later nights under a seal that has a history: the bill and the traffic follow the change.
@@ -172,6 +173,7 @@ func TestALaterNightCostsWhatChanged(t *testing.T) {
 	}
 	for _, way := range []string{"given", "found", "published"} {
 		t.Run(way, func(t *testing.T) {
+			testsize.Sample(t, 5)
 			runEditor(t, 3, way, func(e *editor) {
 				e.release()
 				e.sync(e.Peers)

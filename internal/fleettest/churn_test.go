@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mete/internal/fleet"
+	"mete/internal/testsize"
 )
 
 var churnSeeds = flag.Int("churn", 1, "how many seeds TestNobodyIsLeftBehind plays for each fleet and event")
@@ -144,6 +145,7 @@ func TestNobodyIsLeftBehind(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), uint64(k*len(events)+e)))
 				second := events[(e+1+random.IntN(len(events)-1))%len(events)]
 				t.Run(fmt.Sprintf("%s/%s/%s/%d", kind, first, second, seed), func(t *testing.T) {
+					testsize.Sample(t, 4)
 					Run(t, churnFleets[kind].members, func(f *Fleet) {
 						c := &churn{Fleet: f, random: random}
 						churnFleets[kind].cast(c)

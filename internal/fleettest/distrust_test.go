@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"mete/internal/state"
+	"mete/internal/testsize"
 )
 
 // These tests try to make a later job believe damaged bytes that an earlier one saved.
@@ -256,6 +257,7 @@ func TestNoSequenceOfRunsBelievesADamagedRead(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testsize.Sample(t, 4)
 			Run(t, 5, func(f *Fleet) {
 				s := &damagedSequence{Fleet: f, Rand: rand.New(rand.NewPCG(uint64(seed), 1)), command: "get"}
 				if seed%2 == 1 {

@@ -3,9 +3,14 @@ package fleettest
 import (
 	"testing"
 	"time"
+
+	"mete/internal/testsize"
 )
 
 func TestTheBillForASealThatIsAheadOfItsUploadEnds(t *testing.T) {
+	if !testsize.Race {
+		testsize.OnlyFull(t)
+	}
 	Run(t, 2, func(f *Fleet) {
 		p := newPublisher(f, false)
 		p.prepare(10)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"mete/internal/testsize"
 )
 
 // These tests damage data on its way from the vault, or give a sum that is not the data's.
@@ -107,6 +109,7 @@ func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
 	maps.Copy(all, signedFlipCases)
 	for name, c := range all {
 		t.Run(name, func(t *testing.T) {
+			testsize.Sample(t, 2)
 			runFlipCase(t, c, nil, func(f *flipFleet) {
 				f.Always("data", 123_456)
 				f.Peers.Get(f.flags...)

@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/testsize"
 )
 
 // These tests are of nodes that must not get a loan. Each can read the seal, and so can name what it wants.
@@ -36,6 +37,7 @@ func TestANodeThatIsShutOutBorrowsNoMore(t *testing.T) {
 	for _, release := range []string{"A", "B"} {
 		for _, inMidLoan := range []bool{false, true} {
 			t.Run(fmt.Sprint(release, inMidLoan), func(t *testing.T) {
+				testsize.Sample(t, 4)
 				runReleases(t, 2, []string{"--upload-limit", fmt.Sprint(rate)}, func(r releaser) {
 					follower := r.Followers(1)[0]
 					flags := slices.Concat(copyRoster(r.Fleet, "old.json"), []string{"--release", release, "--include", "/large"})

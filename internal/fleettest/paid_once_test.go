@@ -352,6 +352,7 @@ func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testsize.Sample(t, 3)
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
 	}
@@ -371,6 +372,7 @@ func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016, 7200811, 9400116, 9400461} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testsize.Sample(t, 5)
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -15,12 +16,16 @@ import (
 	"mete/internal/job"
 	"mete/internal/plan"
 	"mete/internal/source/sourcetest"
+	"mete/internal/testsize"
 )
 
 // TestMain makes the vault's machine the only S3 that there is.
 func TestMain(m *testing.M) {
 	sourcetest.ShutOutClouds()
 	os.Setenv("AWS_ENDPOINT_URL", "http://"+VaultHost)
+	if !testsize.Race {
+		debug.SetGCPercent(400) // the heap is small, and collecting it took an eighth of the time
+	}
 	m.Run()
 }
 

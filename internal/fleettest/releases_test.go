@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"mete/internal/testsize"
 )
 
 // A naming is what tells a peer which files a release has.
@@ -90,6 +92,7 @@ func TestTheCopyIsAWholeRelease(t *testing.T) {
 					c := releaseCase{d, by, command, markers[(i+j+k+l)%len(markers)], m.needsSelection || (i+j/2+k/2+l)%2 == 0}
 					if m.applies == nil || m.applies(c) {
 						t.Run(fmt.Sprintf("%s/%v", m.name, c), func(t *testing.T) {
+							testsize.Sample(t, 3)
 							Run(t, 1, func(f *Fleet) { (&nights{site: newSite(f, d), c: c}).play(m) })
 						})
 					}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"mete/internal/source/rest"
+	"mete/internal/testsize"
 )
 
 const manyFolders = 60
@@ -105,6 +106,7 @@ func TestAFewNodesListForTheFleet(t *testing.T) {
 		{"half may lie", 3, 0, 3, []string{"--faults", "byzantine", "--beta", "0.5"}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			testsize.Sample(t, 3)
 			Run(t, c.members, func(f *Fleet) {
 				m, nodes := manyFoldersTree(f), f.Peers
 				if c.members == 0 {
@@ -235,6 +237,7 @@ func (m *listingMeter) hideFrom(f *Fleet, blind string) {
 func TestNoLiarDecidesAListing(t *testing.T) {
 	for liar := range 4 {
 		t.Run(fmt.Sprint("p", liar), func(t *testing.T) {
+			testsize.Sample(t, 3)
 			Run(t, 4, func(f *Fleet) {
 				m := manyFoldersTree(f)
 				m.hideFrom(f, f.Peers[liar].Name)
@@ -273,6 +276,7 @@ func TestAListerWhoseMirrorIsBehindMisleadsNobody(t *testing.T) {
 	} {
 		for lagging := range 3 {
 			t.Run(fmt.Sprint(c.name, "/p", lagging), func(t *testing.T) {
+				testsize.Sample(t, 3)
 				Run(t, 3, func(f *Fleet) {
 					m, flags := manyFoldersTree(f), append([]string{"--beta", "0.34"}, c.flags...)
 					f.Vault.Put("z/newest", nil) // so that the newest file is not what tells the releases apart

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"mete/internal/state"
+	"mete/internal/testsize"
 )
 
 var twinSeeds = flag.Int("twin-seeds", 4, "how many series of nights to play with twins")
@@ -113,6 +114,7 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 	t.Parallel()
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testsize.Sample(t, 5)
 			Run(t, 3, func(f *Fleet) {
 				n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 0)), sealed: seed%2 == 0, sums: map[string]string{},
 					flags: []string{"--every", "1h", "--settle", "0s", "--keep", "3", fmt.Sprint("--hard-links=", seed%4 >= 2)}}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mete/internal/testsize"
 )
 
 // serveTwoMirrors gives each half of the fleet a mirror. The second, which followers read too, was filled at another time, with these bytes.
@@ -145,6 +147,7 @@ func TestAnyFleetFinishesOnMirrorsWithOtherMtimes(t *testing.T) {
 		"agents with no roster":          {"agent", false, 3, 60},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testsize.Sample(t, 5)
 			Run(t, map[bool]int{true: 6}[c.roster], func(f *Fleet) {
 				data, nodes := Chunks(c.chunks, "ref"), f.Peers
 				flags := []string{"--checksums", f.WriteFile("SHA256SUMS", fmt.Appendf(nil, "%x  ref\n", sha256.Sum256(data))), "--beta=0.3"}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 )
 
 // A follower behind NAT calls out as usual, but the address that the others see refuses.
@@ -150,6 +151,7 @@ func TestWaitTellsWhetherAFollowerBehindNATHasLeftAfterOneFault(t *testing.T) {
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testsize.Sample(t, 2)
 			Run(t, 2, func(all *Fleet) {
 				f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].key}}
 				f.Vault.Put("a", Chunks(10, "monday"))

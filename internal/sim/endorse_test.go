@@ -13,7 +13,7 @@ import (
 	"mete/internal/wire"
 )
 
-var endorsedNights = flag.Uint64("endorsed-nights", 40, "how many nights to draw for the attacks on endorsement")
+var endorsedNights = flag.Uint64("endorsed-nights", testsize.Pick[uint64](12, 40), "how many nights to draw for the attacks on endorsement")
 
 var endorsers = []string{"endorse-forgery", "two-farewells", "endorse-to-some", "drip-pages", "alter-pages", "flood-messages"}
 

@@ -5,7 +5,11 @@
 // a change to the core. See journal/quick-tests.md.
 package testsize
 
-import "testing"
+import (
+	"crypto/sha256"
+	"flag"
+	"testing"
+)
 
 // Full reports whether this run takes the full sizes. Under the race detector they would take hours.
 const Full = tagged && !Race
@@ -23,5 +27,14 @@ func OnlyFull(t testing.TB) {
 	t.Helper()
 	if !Full {
 		t.Skip("this test is large; it runs with -tags full, and without -race")
+	}
+}
+
+// Sample skips all but about one in n of a costly table's rows, and always the same ones, so that a package ends within
+// the ten minutes that 'go test' allows it. Every row runs with -tags full, with -race, or when -run names the tests.
+func Sample(t testing.TB, n byte) {
+	t.Helper()
+	if named := flag.Lookup("test.run").Value.String() != ""; !tagged && !Race && !named && sha256.Sum256([]byte(t.Name()))[0]%n != 0 {
+		t.Skip("this row is not in the sample; it runs with -tags full, -race or -run")
 	}
 }
