@@ -8,7 +8,7 @@ var amongFollowers = []mutant{
 		"protocol/verify.TestAFollowersBytesNeedAMembersSignature", "nobody has signed"},
 	{"no liars means that no follower lies", "protocol/verify/followers.go", "return !v.Job.Declaration.Byzantine || ", "return v.Job.Liars == 0 || ",
 		"sim.TestHostileFollowersChangeNoMembersBytesOrBill", sim.ErrWrongBytes.Error()},
-	{"a follower's bytes pass for a member's", "protocol/peer.go", "e.Copy = e.Copy.FromFollower()", "",
+	{"a follower's bytes pass for a member's", "protocol/routing.go", "e.Copy = e.Copy.FromFollower()", "",
 		"sim.TestHostileFollowersChangeNoMembersBytesOrBill", sim.ErrWrongBytes.Error()},
 	{"a follower gives evidence", "protocol/verify/votes.go", "from != step.Follower && ", "",
 		"protocol/verify.TestAFollowersWordCountsForNothing", "it heeded"},
