@@ -116,6 +116,9 @@ Every piece waits for the slowest of about 105 readers, and on this machine each
 The liars take a quarter of the machine, for surveys and visits. The last 15% of the pieces take 105 s, although few new claims are signed then, and members differ by 700 in the pieces that they have quorums for.
 So some claims reach some members very late. We did not find out why. The pacing of signers and the one-minute wait for a note that was asked for are the first things to look at.
 
+Processor time alone keeps this machine from the goal. The 500 honest members need 9.7 core-seconds each and the liars a quarter of the machine, which is 200 s on 32 cores, or 2.4 floors.
+In the simulator, where processors are free, the same kind of night took 1.51 floors with 200 members (`mete-lab sim --night forgers --rule quorum --peers 200`).
+
 ## What it does not gain
 
 Liars that stay silent are never caught, and cost what they did. With s of 300 struck, a piece needs 301 − s voters, so nothing is saved until about 180 are.
@@ -126,4 +129,5 @@ Followers take no evidence, and so strike nobody. They wait for the endorsed lis
 `planted/strikes_test.go` plants fifteen mistakes in this rule, and a test catches each. `mete-lab sim --exact-reads` draws nights with forgers and misled members, and also checks that only faulty members are ever struck.
 
 After the last mend, `mete-lab sim --exact-reads --seed 1000000 --count 20000` was stopped at 13,637 nights, for want of time. All of them kept every promise, and in 9,951 of them some member struck a convict.
-The figure of 17.7 shares in 1.57 floors is one run from before the half quorum, on a host that took 12% of the processors. It has not been repeated on the final rule.
+The figure of 17.7 shares in 1.57 floors is one run from before the half quorum, on a host that took 12% of the processors.
+The final rule, at b4e59a5a and with seed 4417, read 17.2 shares in 1.65 floors. That is within the harness's limits, which allow 5 s of slack, but the host took 17% of the processors, so the time is only an upper bound.

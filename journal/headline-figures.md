@@ -103,3 +103,17 @@ The goal was that no scenario is over 3% slower. **It is missed,** and no cause 
 - `three-hundred-liars` is 4% slower, though neither of its runs had the whole machine.
 - `uneven-links`, `partitions`, `liars-majority` and `second-night` were also over 3% slower in their final runs, on a busy machine.
 - Nights with a checksum and forgers read more: 3.7 to 4.2 shares among 200 peers, for 2.2 to 2.4, and 3.2 for 2.35 in `second-night-rough`. Their limits are 7 and 8.
+
+## Fleets of 800 after the new scheduler
+
+Each row is one run of `mete-lab run` at b4e59a5a, on 32 AMD EPYC cores that ran nothing else. Every honest copy was exact.
+
+| Scenario | Median and worst floors | Worst shares | Copies read | Copies between regions | Most MiB | Processors busy |
+|---|--:|--:|--:|--:|--:|--:|
+| `thirty-percent-down` | 1.15, 1.16 | 1.26 | 1.05 | 9.5 | 64 | 47% |
+| `attack-800`, with a seal | 1.31, 1.32 | 1.39 | 0.95 | 17 | 68 | 76% |
+| … with a checksum | 1.96, 2.00 | 5.24 | 4.6 | 74 | 86 | 79% |
+| … with no hash | 2.05, **2.12** | 115.6 | 111 | 101 | 88 | 80% |
+| `hostile-followers-800` | 1.56, **1.71** | 0.88 | 1.01 | 63 | 56 | 69% |
+
+In the last run the processors waited 821 s for the host, which is 18% of their time. In the others they waited under 1%.

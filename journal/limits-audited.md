@@ -62,6 +62,11 @@ The list had 20 open bugs. Four became limits and three came back, so it has 19.
 Sixteen of the 19 need a fault, a liar, a very slow network, or a node or roster that comes late. Of the other three, one needs `--faults byzantine` with mirrors that were filled against the manual's advice, and one a hook that deletes the dataset's files, which the manual forbids.
 **Plain use can still meet the last, many-files-pass-memory.** No assumption has grown.
 
+A later reading moved two more back to the open bugs. quorum-reads-many-shares is no limit while mete reads 16 shares and the proof demands only 13.
+The case of separate processes on one tight disk now has a name and a test, processes-share-room-and-jam, and **plain use can meet it.** A lock on one machine would not be enough to mend it:
+every node must let the same dataset go first, or each fleet is left short of members, and separate processes know nothing of each other's releases.
+Holding a whole copy's room from the start has that fault too, and also overstates what a copy with clones or links needs. Neither was built.
+
 ## What stands in the way for memory
 
 One `get` copied 500,000 files, with a median of 100 bytes, from nginx into tmpfs. Each figure is the peak of one run on two busy cores. The earlier runs had a heap sampler, and the later ones were at 7eb74128.

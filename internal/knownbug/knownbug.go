@@ -58,7 +58,6 @@ var notBugs = map[string]kind{
 	"rekey-strands-hashless-follower": limit,
 	"missed-goodbye-fails-wait":       limit,
 
-	"quorum-reads-many-shares":     limit,
 	"united-copy-is-rebought":      limit,
 	"stale-peer-fails-alone":       limit,
 	"tree-absent-without-exchange": limit,
