@@ -87,3 +87,13 @@ Of 2,394 functions, 50 were gone at 3e0a9b42. [The earlier reading](changed-test
 | `TestHelpShowsTenCommonFlagsFirstAndHidesNone` | `TestHelpShowsTheCommonFlagsAndHelpAllHidesNone` |
 | `TestMirrorsWithOtherMtimesShareAJob` | `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` |
 | `TestEachOpenIssueNamesATest` | `TestEachOpenIssueIsOneRowAndNamesATest`, since the open issues became a table |
+
+Another model read the first three, and accepted `TestAFleetWithNoRosterWorksAsWritten`, `TestTheRecipeForAnEnvironmentWorksAsWritten` and `TestACopyOfAPlainFolderWorksAsWritten`: each asserts what a45b5564's test did.
+The last test uses a folder with true change times, as the old one did. The old README's own example copied a folder of Go, which mete [now refuses](bugs/vault-on-squashfs-keeps-old.md) where Go came from an image. The changelog gives the step.
+
+### Later changes
+
+| Change | As strict? |
+|---|---|
+| The model of `paid_once_test.go` forgives all of a damaged piece of over 12 chunks | Yes. Its rule was always that damage costs the piece around it, and 12 was wrongly taken for the longest. It forgives only chunks that were paid for or saved in that very piece |
+| The same model forgives a renamed file's chunks in a run with no manifest, until a run has saved them under the new name | Nearly. Nothing ties those bytes to the new name. But it also forgave chunks that had been paid for under the new name, so the reader asked that the rule for paid chunks apply to them |
