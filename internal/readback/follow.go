@@ -46,8 +46,8 @@ type follower struct {
 	oldest   []int32 // the next pieces to renew
 	startAt  int64   // the most that may remain when a pass begins
 
-	// These are three states of the download: the last that differed from the one before, and two earlier ones that give its speed.
-	latest, newer, older progress
+	// These are states of the download: the last that differed from the one before, two earlier ones that give its speed, and the first.
+	latest, newer, older, first progress
 }
 
 type progress struct {
@@ -58,7 +58,7 @@ type progress struct {
 // Follow checks pieces as they are synced, until the download or ctx ends. Without overlap it reads only in a long stall. Finish must follow at once.
 func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 	f := &follower{pass: c.newPass(ctx), download: d, patience: c.total / 16, latest: progress{c.History.clock.now(), d.Remaining()}}
-	f.width, f.newer, f.older = followReaders, f.latest, f.latest
+	f.width, f.newer, f.older, f.first = followReaders, f.latest, f.latest, f.latest
 	defer func() {
 		wrong, _ := f.end() // Finish will meet the same error
 		c.report(wrong)
@@ -216,6 +216,10 @@ func (f *follower) pays(a *attempt) bool {
 	} else if busy >= 2*longestBurst {
 		f.pace = speed{busy: now.busy - a.burst.busy, bytes: now.bytes - a.burst.bytes}
 	}
+	if a.renewed == 0 && f.gathering() {
+		f.older.at = f.History.clock.now()
+		f.newer = f.older
+	}
 	if remaining < a.least {
 		a.least, a.renewedThen = remaining, a.renewed
 	}
@@ -230,6 +234,12 @@ func (f *follower) pays(a *attempt) bool {
 	}
 	f.startAt, f.patience = a.begun*7/8, min(4*f.patience, f.total)
 	return false
+}
+
+// gathering reports whether the download has yet to get under way. A fleet takes seconds to link up and to spread the seal's table.
+// The disk has nothing else to do meanwhile, so a pass that has new bytes to read leaves that time out of the download's speed.
+func (f *follower) gathering() bool {
+	return f.first.remaining-f.latest.remaining < f.total/256 && f.History.clock.now()-f.first.at < longStall
 }
 
 // ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download. It is zero before the first pass.

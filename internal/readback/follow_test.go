@@ -160,6 +160,22 @@ func TestAPassThatWouldEndLongBeforeTheDownloadStopsSoon(t *testing.T) {
 	}
 }
 
+// On a later night most files are in place at once, and the rest waits until the seal's table has crossed the fleet.
+func TestAPassGoesOnWhileTheFleetGathers(t *testing.T) {
+	t.Parallel()
+	d := newDownload(t)
+	most := len(d.left) * 3 / 4
+	d.fill(d.left[:most])
+	d.sync()
+	gathered := time.Duration(d.now.Load()) + longStall/2
+	d.left, d.arrival = d.left[most:], func(int) time.Duration { return gathered }
+	d.rested = func() { t.Error("the disk stood idle") }
+	d.Follow(t.Context(), d, true)
+	if wrong := d.repair(); wrong != nil || d.copies() > 1.15 {
+		t.Errorf("%.2f copies were read, and %v were found wrong", d.copies(), wrong)
+	}
+}
+
 func TestTheCheckAtTheStartOfARunOutlastsOnlyAShortRest(t *testing.T) {
 	t.Parallel()
 	for rest, want := range map[time.Duration][]int{longestRest - 1: nil, longestRest: {0}} {
