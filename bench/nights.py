@@ -14,7 +14,7 @@ Caps on links and disks, and any faults, are yours to set between the steps.
     pack FILE            anywhere: put the logs in FILE, which is a .tar.xz
 
 Release 0 is two tiny files, so that the fleet is idle when a night begins. Release 1 is a tree of new data, and releases 2 and 3 each change 1% of it.
-PROGRAM is mete, old or torrent. The kit is a folder with mete-lab, an earlier mete as old, and torrent.py.
+PROGRAM is mete, old or torrent. The kit is a folder with mete-lab. To run the rivals, add an earlier mete as old, and torrent.py.
 """
 import argparse
 import hashlib
@@ -47,6 +47,7 @@ parser.add_argument("--limit", type=int, default=300, help="seconds after which 
 parser.add_argument("--flags", default="", help="further flags for the program, or with prepare for mete publish")
 args = parser.parse_intermixed_args()
 mete, old, torrent = [args.kit / "mete-lab"], [args.kit / "old"], [sys.executable, args.kit / "torrent.py"]
+rivals = (args.kit / "old").exists()
 
 
 def run(*command):
@@ -76,7 +77,8 @@ def tree_hash(top):
 def init(hosts):
     shutil.copy(hosts, args.kit / "hosts")
     run(*mete, "fleet", "init", hosts, "--dir", args.kit / "fleet-mete")
-    run(*old, "fleet", "init", hosts, "--dir", args.kit / "fleet-old")
+    if rivals:
+        run(*old, "fleet", "init", hosts, "--dir", args.kit / "fleet-old")
 
 
 def make_releases(trees):
@@ -124,8 +126,9 @@ def prepare():
     (served / "old").mkdir()
 
     def publish_for_rivals(number):
-        run(*old, "seal", "--from", trees[number], "--out", args.work / f"{number}.seal", "--peers", peers)
-        run(*torrent, "make", trees[number], "--out", args.work / f"{number}.torrent")
+        if rivals:
+            run(*old, "seal", "--from", trees[number], "--out", args.work / f"{number}.seal", "--peers", peers)
+            run(*torrent, "make", trees[number], "--out", args.work / f"{number}.torrent")
         (served / f"{number}.sha256").write_text(tree_hash(trees[number]))
 
     for number, tree in enumerate(trees):
@@ -141,7 +144,7 @@ def prepare():
                      stdout=subprocess.DEVNULL, stderr=open(args.logs / "vault.log", "w"))
     time.sleep(1)
     leave_running()
-    for program in "mete", "old", "torrent":
+    for program in ("mete", "old", "torrent") if rivals else ("mete",):
         switch(program, "0")
 
 
