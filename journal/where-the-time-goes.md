@@ -169,3 +169,9 @@ of the faulty night, computed or were denied their processors for 43 to 75% of i
   at the median, and from 1.67 to 1.54 at worst. The whole fleet went from 1.34 to 1.33. That is too near the noise to adopt without more runs.
 - **The processors of these machines.** A fast node has 69 core-seconds within its floor. mete takes 17, the tunnels and the rest 32, and the hosts withheld 9 to 14 on average, and far more from a few.
 - **A changed night is at the disk's limit,** and reads 1.02 to 1.09 copies. On the fast disks, 1 to 2 s of noticing and resolving are another 0.1 to 0.2 floors. Only `--fresh` can go below the floor, and it was not run here.
+
+## The fourth question
+
+A model of these disks in the simulator says that nodes gain a sixth if they ask first for what their neighbours have in memory. Do the real slots keep a piece for long enough,
+and does the gain survive real throttles and processors? Does a read-back that goes on while the fleet gathers shorten a changed night? One machine has too few cores and disks
+for these rates, so 48 machines of the same classes play nights of 3 GB, with and without each change.

@@ -65,10 +65,11 @@ func (s *Swarm) noteSent(l *link, i int) {
 func (s *Swarm) tendRelay(elapsed time.Duration) {
 	r, u := &s.relay, &s.uplink
 	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed.Seconds(), 1)
+	s.watchDisk()
 	s.setRelay(!s.view.Follows() && (s.flow.Full() || s.flow.Narrow() || u.writing > diskQueue) && slices.ContainsFunc(s.links, s.carrier))
 	s.entrust()
 	strain := s.timeToSend().Seconds() / s.horizon().Seconds()
-	thin := r.on && (s.backlog() > 1 && strain > 0.6 || r.thin && strain > 0.35 || u.writing > diskQueue && !s.view.Complete())
+	thin := r.on && (s.backlog() > 1 && strain > 0.6 || r.thin && strain > 0.35 || u.writing > diskQueue && !s.view.Complete() && (!u.diskBound || s.lame(s.self)))
 	if thin != r.thin {
 		r.thin = thin
 		s.beatAll()

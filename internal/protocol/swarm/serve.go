@@ -15,6 +15,8 @@ type uplink struct {
 	pace    step.Pace // as last set
 	writing float64   // pieces that wait for the disk, on average
 
+	diskBound bool // see wire.Heartbeat
+
 	backlogs [abreastFleet]backlog // by member
 }
 
