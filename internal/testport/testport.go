@@ -1,4 +1,4 @@
-// Package testport gives tests addresses for servers that must open their own ports.
+// Package testport gives tests and the demo addresses for servers that must open their own ports.
 //
 // A port that the kernel chose, and that was then closed, may go to any other test or connection before the server has it.
 package testport

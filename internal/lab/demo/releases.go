@@ -9,12 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"mete/internal/lab"
+	"mete/internal/testport"
 )
 
 const (
@@ -100,11 +100,7 @@ func (o *operator) show(args ...string) []byte {
 func (o *operator) startAgents() {
 	secret := o.run("fleet", "secret")
 	o.err = errors.Join(o.err, os.WriteFile(filepath.Join(o.Dir, "secret"), secret, 0o600))
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if o.err = errors.Join(o.err, err); err == nil {
-		o.join = free.Addr().String()
-		free.Close()
-	}
+	o.join = testport.Reserve()
 	args := []string{"agent", "./archive/", "--release", "current", "--faults", "crash", "--join", o.join, "--secret", "secret", "--members", fmt.Sprint(agents)}
 	for n, listen := 0, o.join; n < agents && o.err == nil; n, listen = n+1, "127.0.0.1:0" {
 		cmd := o.Command(o.ctx, o.program, append(args, "--out", agentFolder(n), "--listen", listen)...)
@@ -121,7 +117,7 @@ func agentFolder(n int) string { return fmt.Sprint("node-", n) }
 
 // await shows the fleet's status once it is done, and checks that every agent's link leads to just the bytes that it should.
 func (o *operator) await() {
-	status := strings.SplitAfter(string(o.show("status", "--join", o.join, "--secret", "secret", "--wait", "1m")), "\n")
+	status := strings.SplitAfter(string(o.show("status", "--join", o.join, "--secret", "secret", "--wait", "5m")), "\n")
 	for n := 0; n < agents && o.err == nil; n++ {
 		for name, want := range o.files {
 			if got, err := os.ReadFile(filepath.Join(o.Dir, agentFolder(n), "current", name)); !bytes.Equal(got, want) {
