@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -16,18 +14,9 @@ import (
 	"mete/internal/job"
 	"mete/internal/plan"
 	"mete/internal/source/sourcetest"
-	"mete/internal/testsize"
 )
 
-// TestMain makes the vault's machine the only S3 that there is.
-func TestMain(m *testing.M) {
-	sourcetest.ShutOutClouds()
-	os.Setenv("AWS_ENDPOINT_URL", "http://"+VaultHost)
-	if !testsize.Race {
-		debug.SetGCPercent(400) // the heap is small, and collecting it took an eighth of the time
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { Main(m) }
 
 const partSize = 4*ChunkSize + 96 // as 8 MiB is no whole number of chunks
 
@@ -265,3 +254,5 @@ func TestWrongChunksThatACrashRuleJobSavedFailTheirPartsHash(t *testing.T) {
 		p.AwaitDone()
 	})
 }
+
+const switchedEvent = `"event":"switched"`

@@ -44,13 +44,13 @@ func TestAFileThatNobodyMayReadStopsEveryPeer(t *testing.T) {
 func TestAnObjectOfARepositoryThatNobodyMayReadStopsEveryPeer(t *testing.T) {
 	Run(t, 6, func(f *Fleet) {
 		const text = "the closed file"
-		r := releaser{Fleet: f}
-		f.WriteFile("src/large", Chunks(releaseChunks, "large"))
-		f.Mete("publish", filepath.Join(f.Dir, "src"), r.repository(), "--as", "A", "--chunk-size", fmt.Sprint(ChunkSize))
+		repository := filepath.Join(f.Dir, DataName)
+		f.WriteFile("src/large", Chunks(300, "large"))
+		f.Mete("publish", filepath.Join(f.Dir, "src"), repository, "--as", "A", "--chunk-size", fmt.Sprint(ChunkSize))
 		f.WriteFile("src/small", []byte(text))
-		f.Mete("publish", filepath.Join(f.Dir, "src"), r.repository(), "--as", "B", "--chunk-size", fmt.Sprint(ChunkSize))
+		f.Mete("publish", filepath.Join(f.Dir, "src"), repository, "--as", "B", "--chunk-size", fmt.Sprint(ChunkSize))
 		closed := "no object"
-		f.Must(filepath.WalkDir(r.repository(), func(path string, _ fs.DirEntry, err error) error {
+		f.Must(filepath.WalkDir(repository, func(path string, _ fs.DirEntry, err error) error {
 			if stored, _ := os.ReadFile(path); strings.Contains(string(stored), text) {
 				closed = filepath.Base(path)
 			}

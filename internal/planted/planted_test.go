@@ -47,10 +47,21 @@ func TestMutants(t *testing.T) {
 	}
 }
 
-// Planting the bugs takes minutes. That each still has its place is seen at once.
+// Planting the bugs takes minutes. That each still has its place, and its test, is seen at once.
 func TestEveryPlantedBugFitsTheCode(t *testing.T) {
 	for _, m := range mutants {
-		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
+		t.Run(m.name, func(t *testing.T) {
+			m.overlay(t)
+			pkg, test, _ := strings.Cut(m.test, ".")
+			test, _, _ = strings.Cut(test, "/")
+			files, _ := filepath.Glob(filepath.Join("..", pkg, "*_test.go"))
+			if !slices.ContainsFunc(files, func(file string) bool {
+				source, _ := os.ReadFile(file)
+				return strings.Contains(string(source), "\nfunc "+test+"(")
+			}) {
+				t.Errorf("%s has no test %s", pkg, test)
+			}
+		})
 	}
 }
 

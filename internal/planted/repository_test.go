@@ -3,9 +3,9 @@ package planted
 // These lie in the steps that keep a listed release whole.
 var inTheRepository = []mutant{
 	{"a kept release lent unchecked", "replica/lending.go", "err = ErrDamaged", "_ = ErrDamaged",
-		"fleettest.TestABorrowerPiecesAReleaseTogetherFromDamagedCopies", "the user's bytes are on loan"},
+		"fleettest/nightly.TestABorrowerPiecesAReleaseTogetherFromDamagedCopies", "the user's bytes are on loan"},
 	{"a damaged release of a roll-out left as it is", "agent/kept.go", "return !unsound && a.versions", "return (!unsound || true) && a.versions",
-		"fleettest.TestAMemberThatLostItsDiskGetsBothReleasesOfARolloutThoughTheOnlyCopyIsDamaged", "is not on A"},
+		"fleettest/nightly.TestAMemberThatLostItsDiskGetsBothReleasesOfARolloutThoughTheOnlyCopyIsDamaged", "is not on A"},
 	{"a wait that goes by the job alone", "status/answer.go", "r.Release != v.Release", "false",
 		"status.TestAWaitNeedsEveryAgentOnTheSameMoveOfThePointer", "a wait says"},
 	{"a plan outlives its epoch", "publish/publish.go", "if s.Epoch != p.Epoch {", "if false {",

@@ -1,0 +1,46 @@
+package fleettest
+
+import (
+	"os"
+	"runtime/debug"
+	"testing"
+
+	"mete/internal/source/sourcetest"
+	"mete/internal/testsize"
+)
+
+// Main is the TestMain of a package of fleet tests. It makes the vault's machine the only S3 that there is.
+func Main(m *testing.M) {
+	sourcetest.ShutOutClouds()
+	os.Setenv("AWS_ENDPOINT_URL", "http://"+VaultHost)
+	if !testsize.Race {
+		debug.SetGCPercent(400) // the heap is small, and collecting it took an eighth of the time
+	}
+	m.Run()
+}
+
+// These give the tests of other packages what this one's reach directly.
+
+// Password is that of every account in the vault.
+const Password = password
+
+// Start runs any command line on a machine.
+func (f *Fleet) Start(machine string, args []string) *Process { return f.start(machine, args) }
+
+// Interrupt acts as SIGTERM does, and does not wait for the exit.
+func (p *Process) Interrupt() { p.stop() }
+
+// Fatalf fails the test, and shows the process's output.
+func (p *Process) Fatalf(format string, args ...any) {
+	p.fleet.Helper()
+	p.fatalf(format, args...)
+}
+
+// Fleet returns the fleet that the peer belongs to.
+func (p *Peer) Fleet() *Fleet { return p.fleet }
+
+// Key returns the path of the peer's key, if it is on the roster.
+func (p *Peer) Key() string { return p.key }
+
+// Proof returns the flags that admit a peer which is not on the roster.
+func (p *Peer) Proof() []string { return p.proof }
