@@ -1,6 +1,7 @@
 package fleettest
 
 import (
+	"net/http"
 	"os"
 	"runtime/debug"
 	"testing"
@@ -44,3 +45,12 @@ func (p *Peer) Key() string { return p.key }
 
 // Proof returns the flags that admit a peer which is not on the roster.
 func (p *Peer) Proof() []string { return p.proof }
+
+// Wait returns the process's status once it has exited, however long that takes.
+func (p *Process) Wait() int {
+	<-p.exited
+	return p.status
+}
+
+// Answer has the vault answer a request directly, with no interception.
+func (v *Vault) Answer(w http.ResponseWriter, r *http.Request) { v.inner.ServeHTTP(w, r) }

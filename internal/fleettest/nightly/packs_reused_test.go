@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	. "mete/internal/fleettest"
 )
 
 func TestTheUnchangedFilesOfAChangedPackCountAsReused(t *testing.T) {

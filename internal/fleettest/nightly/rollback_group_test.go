@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	. "mete/internal/fleettest"
 )
 
 func TestAChangeOfGroupAloneOutlastsARollbackBesideARunningAgent(t *testing.T) {

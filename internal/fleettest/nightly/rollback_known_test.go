@@ -4,8 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	. "mete/internal/fleettest"
 )
 
 func TestAFileStaysClosedThoughItsVersionIsDeletedBeforeTheRollbackIsSeen(t *testing.T) {

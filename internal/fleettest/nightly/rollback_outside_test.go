@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	. "mete/internal/fleettest"
 )
 
 func TestARollbackToAFolderElsewhereStandsUntilTheNextRelease(t *testing.T) {

@@ -309,7 +309,7 @@ func (m *listingMeter) freezeFor(f *Fleet, behind, arrived string) *atomic.Bool 
 		r.Header.Set("Accept", "application/json")
 		if name != arrived {
 			answers[method+r.URL.Path] = httptest.NewRecorder()
-			f.Vault.inner.ServeHTTP(answers[method+r.URL.Path], r)
+			f.Vault.Answer(answers[method+r.URL.Path], r)
 		}
 	}
 	m.intercept(func(reader string, w http.ResponseWriter, r *http.Request, _ http.Handler) bool {

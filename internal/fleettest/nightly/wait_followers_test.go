@@ -181,8 +181,8 @@ func TestWaitForgetsAFollowerBehindNATThatExitsWhileAllItsMembersAreDown(t *test
 		f.Peers.Agent("--settle", "1s")
 		wait := f.wait("30s")
 		var broken error
-		if <-wait.exited; wait.status != 0 {
-			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.status)
+		if wait.Wait() != 0 {
+			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.Wait())
 		}
 		knownbug.Expect(f, "missed-goodbye-fails-wait", broken)
 	})

@@ -32,10 +32,10 @@ func (f *waitFleet) others() Peers { return f.nodes[:len(f.nodes)-1] }
 // succeeds requires a wait to exit with 0, and these nodes to show the vault's data at that moment.
 func (f *waitFleet) succeeds(wait *Process, nodes Peers) {
 	f.Helper()
-	<-wait.exited
+	wait.Wait()
 	for _, p := range nodes {
-		if sum, _ := TreeSum(filepath.Join(p.Out, "current")); wait.status != 0 || sum != f.Vault.Sum() {
-			f.Fatalf("status exited with %d, and %s has the release: %t\n%s", wait.status, p.Name, sum == f.Vault.Sum(), wait.Output())
+		if sum, _ := TreeSum(filepath.Join(p.Out, "current")); wait.Wait() != 0 || sum != f.Vault.Sum() {
+			f.Fatalf("status exited with %d, and %s has the release: %t\n%s", wait.Wait(), p.Name, sum == f.Vault.Sum(), wait.Output())
 		}
 	}
 }
@@ -112,11 +112,11 @@ func TestWaitSucceedsOnlyOnceEveryAgentShowsTheLatestRelease(t *testing.T) {
 				tolerant := f.wait("150s", "--tolerate", "1")
 				if hinder == nil {
 					strict := f.wait("150s")
-					<-tolerant.exited
+					tolerant.Wait()
 					if behind := slices.DeleteFunc(slices.Clone(f.nodes), func(p *Peer) bool {
 						sum, _ := TreeSum(filepath.Join(p.Out, "current"))
 						return sum == f.Vault.Sum()
-					}); len(behind) > 1 || tolerant.status != 0 {
+					}); len(behind) > 1 || tolerant.Wait() != 0 {
 						f.Fatalf("%v lack the release:\n%s", behind.Names(), tolerant.Output())
 					}
 					f.succeeds(strict, f.nodes)
