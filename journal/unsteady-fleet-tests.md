@@ -37,5 +37,9 @@ Its first forms passed without the mend: two nodes can finish a job of three sea
 
 ## Should runs be made repeatable?
 
-No. `testing/cryptotest` fixes only `crypto/rand`, and only for a whole process, so no two tests could run together. The order of goroutines, of `select` and of maps would still differ.
+Not wholly. `testing/cryptotest` fixes only `crypto/rand`, and only for a whole process, so no two tests could run together. The order of goroutines, of `select` and of maps would still differ.
 A fixed schedule would also have hidden the bug above until some unrelated change moved it. The story of a failure gives most of what a replay would.
+
+One accident was cheap to remove. A test and the processes that it starts shared their instants, since both count in round numbers from the same moment. So a test's writes raced with an agent's look, at every look.
+Some rows of `TestTheCopyIsAWholeRelease` took 1 virtual second in one run and 121 in the next. Each process now starts a nanosecond late, so its timers never tie with the test's.
+Ties between nodes remain, and so do the races that tests make on purpose, through an interceptor.

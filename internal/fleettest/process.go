@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 
 	"mete/internal/cli"
 	"mete/internal/event"
@@ -25,6 +26,10 @@ type Process struct {
 	status  int // set before exited is closed
 }
 
+// offbeat delays the start of each process, so that its timers never fire at the same instant as the test's. The steps that
+// a test takes between two waits then meet the same state in every run. To act in the midst of something, use an Interceptor.
+const offbeat = time.Nanosecond
+
 func (f *Fleet) start(machine string, args []string) *Process {
 	ctx, stop := context.WithCancel(f.Context())
 	p := &Process{fleet: f, machine: machine, stop: stop, exited: make(chan struct{})}
@@ -34,6 +39,7 @@ func (f *Fleet) start(machine string, args []string) *Process {
 	go func() {
 		defer close(p.exited)
 		defer stop()
+		time.Sleep(offbeat)
 		fmt.Fprintln(story, "runs mete", args[:min(len(args), 1)])
 		p.status = system.Run(ctx, cli.Root(), args)
 		fmt.Fprintln(story, "exits with", p.status)
