@@ -31,10 +31,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 		if err := store.CloseGates(path, p); err != nil {
 			return nil, err
 		}
-		var r *replica.Replica
-		if len(donors) > 0 {
-			r = replica.Defer(path)
-		}
+		r := replica.Defer(path)
 		if r == nil {
 			if r, err = replica.Recover(ctx, path); err != nil {
 				return nil, err

@@ -174,7 +174,7 @@ func bypassCache(fd int, offset, length int64) {
 	var st unix.Statx_t
 	known := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &st) == nil && st.Mask&unix.STATX_DIOALIGN != 0
 	if !known || st.Dio_offset_align != 0 && max(st.Dio_offset_align, st.Dio_mem_align) <= Block {
-		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err == nil && known {
+		if changeFlags(fd, unix.O_DIRECT, unix.O_NONBLOCK) == nil && known {
 			return
 		}
 	}
@@ -183,7 +183,7 @@ func bypassCache(fd int, offset, length int64) {
 
 // evictInstead is for a disk that took O_DIRECT, and then refused a read. It reports whether to try that again.
 func evictInstead(fd int, offset, length int64) bool {
-	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, 0)
+	err := changeFlags(fd, 0, unix.O_DIRECT|unix.O_NONBLOCK)
 	evict(fd, offset, length)
 	return err == nil
 }

@@ -42,6 +42,15 @@ func (v *Vault) CancelPiece(piece int) {
 	}
 }
 
+// written says that the data of a read is in its place. Its delta may take long to make, and no sync need keep a second copy meanwhile.
+func (v *Vault) written(piece int, data []byte) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if r := v.active[piece]; r != nil && r.buffer != nil && &(*r.buffer)[0] == &data[0] {
+		v.depot.End(r.Reading)
+	}
+}
+
 // wake has the queue looked at. It is called with v.mu held.
 func (v *Vault) wake() {
 	if len(v.queue) > 0 && !v.dispatching {

@@ -132,7 +132,7 @@ func (b *fileImport) note(more []facts.Fact) error {
 
 // record adds facts to the job's log, unless a copy is only being judged.
 func (h *importer) record(more ...facts.Fact) error {
-	if h.log == nil {
+	if h.log == nil || len(more) == 0 {
 		return nil
 	}
 	return h.log.Add(more...)

@@ -117,7 +117,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	last, _ := state.Bytes(state.Name(name)).Read(s.out)
 	keep := func(b []byte) { // if this fails, the next run pays again
 		if last != nil && kept == nil {
-			_ = state.Bytes(state.Name(fmt.Sprintf("%s%s-%.8x", name, formerSuffix, last))).Write(s.out, last)
+			_ = state.Bytes(state.Name(name)).KeepAs(s.out, state.Name(fmt.Sprintf("%s%s-%.8x", name, formerSuffix, last)))
 		}
 		_ = state.Bytes(state.Name(name)).Write(s.out, labelled(b))
 	}
@@ -143,10 +143,11 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	}
 	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
 	b, err := fetch(read, kept)
-	if err == nil && !sound(b) && (!paid.check || kept != nil) {
-		b, err = fetch(read, kept)
-	}
 	good := err == nil && sound(b)
+	if err == nil && !good && (!paid.check || kept != nil) {
+		b, err = fetch(read, kept)
+		good = err == nil && sound(b)
+	}
 	switch {
 	case errors.Is(err, source.ErrCeiling) && again && (kept != nil || name == trailerPart && s.terms.TrustMtime):
 		return kept, nil

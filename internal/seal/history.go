@@ -179,12 +179,10 @@ func (h History) Table(n int, b, old []byte, size int64) []byte {
 // not have the trailer's hash, it returns nil. It calls changes at most once, for the bytes of the newest n, and fails only if that does.
 func (t *Trailer) NextListing(old []byte, sealSize int64, chunkSize int, changes func(n int) ([]byte, error)) ([]byte, error) {
 	h, limit := t.History(), min(freeWeight+weightPerByte*sealSize, maxTextBytes)
-	if t.IsListing(old) {
-		return old, nil
-	} else if len(h.Changes) == 0 {
-		return nil, nil
-	}
 	plain := inflate(old, limit)
+	if (t.index.Unzipped == nil || t.isUnzippedListing(plain)) && t.IsListing(old) {
+		return old, nil
+	}
 	id := uint32(xxh3.Hash(plain))
 	n := 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return c.Listing == id })
 	if n == 0 || !h.has(n, namesStream) || (h.Cost(n, chunkSize)-1)*int64(chunkSize) >= t.index.Listing.Size+t.index.Writes.Size {

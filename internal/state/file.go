@@ -104,6 +104,19 @@ func (f File[T]) Write(out string, v T) error {
 	return disk.Explain(s.WriteMemo(f.name, Memo{Body: body}))
 }
 
+// KeepAs comes before a Write. It keeps what the file holds under another name, by a link if it can, since the file may be large.
+func (f File[T]) KeepAs(out string, name Name) error {
+	s, err := FolderOf(disk.OS, out)
+	if err != nil || s.FS.Link(s.Path(f.name), s.Path(name)) == nil {
+		return err
+	}
+	v, err := f.Read(out)
+	if f.name = name; err != nil {
+		return err
+	}
+	return f.Write(out, v)
+}
+
 // WriteZeros replaces a bare file with so many zeros. They take no block, so a full disk mostly allows it.
 func (f File[T]) WriteZeros(out string, count int64) error {
 	s, err := FolderOf(disk.OS, out)
