@@ -80,8 +80,10 @@ func (t *files) sync(anyFile disk.File) error {
 			return disk.Fatal(err)
 		}
 	}
+	if slices.Sort(dirty); len(dirty) > maxSyncs && disk.Real(t.fs) {
+		t.writeBackInOrder(dirty)
+	}
 	// Syncs that overlap share the disk's commits.
-	slices.Sort(dirty)
 	if err := disk.Each(t.fs, len(dirty), func(_ disk.FS, i int) error { return t.syncFile(int(dirty[i])) }); err != nil {
 		return disk.Fatal(err)
 	}
@@ -102,6 +104,17 @@ func (t *files) sync(anyFile disk.File) error {
 		}
 	}
 	return nil
+}
+
+// writeBackInOrder has the disk give some files their blocks, which it does when it first writes them out. Syncs that
+// overlap would shuffle the files of many packs, and each later reading of the copy would take a request for each file.
+func (t *files) writeBackInOrder(files []int32) {
+	for _, file := range files {
+		if h, err := t.acquire(int(file), false); err == nil { // or else its sync tells
+			h.Advise(disk.WriteBack, 0, 0)
+			t.release(h)
+		}
+	}
 }
 
 func (t *files) syncFile(file int) error {
