@@ -121,7 +121,7 @@ for tool in ${TOOLS:-mete rsync}; do
 			write 100 $((++changes))
 			want=$(digest source/tree)
 		fi
-		[[ $tool-$VAULT != mete-sealed || $night == same ]] || "$mete" seal --from source/tree --out tree.seal &>seal.log || { cat seal.log && false; }
+		[[ $tool == rsync || $VAULT != sealed || $night == same ]] || "$mete" seal --from source/tree --out tree.seal &>seal.log || { cat seal.log && false; }
 		began=$EPOCHREALTIME served=$(server_ticks) copies=()
 		for i in $(seq "$peers"); do
 			copy "$tool" "$i" &

@@ -27,13 +27,16 @@ func (p Previous) Size(file int) (size int64, same bool) {
 	return p.sizes[file], false
 }
 
+// Shareable reports whether there is a finished copy that all members may see.
+func (p Previous) Shareable() bool { return p.sizes != nil }
+
 // ShareableFiles returns the files of the finished copy at out that all members of job j may see.
 // There are none unless each member was on the roster of a job that synced that copy.
 func ShareableFiles(out string, j *job.Job) Previous {
 	if len(j.Keys) == 0 {
 		return Previous{}
 	}
-	old := publishedOutline(out)
+	old := LastCopy(out)
 	if old == nil {
 		return Previous{}
 	}
@@ -75,7 +78,7 @@ func ShareableFiles(out string, j *job.Job) Previous {
 
 // Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.
 func Entitled(out string) map[uint64]bool {
-	if old := publishedOutline(out); old != nil {
+	if old := LastCopy(out); old != nil {
 		return old.entitled(out)
 	}
 	return nil
@@ -102,8 +105,8 @@ func (r *Outline) isOf(id dataset.Hash) bool {
 	return err == nil && past.Job.ID == id
 }
 
-// publishedOutline returns that of the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
-func publishedOutline(out string) *Outline {
+// LastCopy returns the record of the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
+func LastCopy(out string) *Outline {
 	beside := out
 	archived, _ := store.Archived(out)
 	if at := slices.IndexFunc(archived, func(j store.ArchivedJob) bool { return j.Stands }); at >= 0 {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
-	"mete/internal/store"
 )
 
 // A Drafter guesses at chunks of a sealed piece, so that its reader need buy only the others. An Earlier may be one too.
@@ -103,12 +102,3 @@ func (d *Depot) drafted(piece int) [][]dataset.Extent {
 	}
 	return nil
 }
-
-// LastCopy returns the record of the finished copy at out, even if a later job has begun there. It is nil if there is none.
-func LastCopy(out string) *Outline { return publishedOutline(out) }
-
-// Table returns the table of the job's seal, as far as it is kept.
-func (r *Outline) Table() ([]byte, error) { return store.ReadTable(r.beside) }
-
-// Shareable reports whether there is a finished copy that all members may see.
-func (p Previous) Shareable() bool { return p.sizes != nil }

@@ -17,7 +17,18 @@ import (
 type InPlace map[int]MemberRoots
 
 // Expect takes over what is in place. Call it before any piece is written.
-func (d *Depot) Expect(p InPlace) { d.inPlace = p }
+func (d *Depot) Expect(p InPlace) {
+	size := 0
+	for _, roots := range p {
+		size += len(roots)
+	}
+	all := make(MemberRoots, 0, size) // apart, they would keep the import's half-empty spans of the heap alive
+	for piece, roots := range p {
+		all = append(all, roots...)
+		p[piece] = all[len(all)-len(roots) : len(all) : len(all)]
+	}
+	d.inPlace = p
+}
 
 // InPlace returns the root that each extent of a piece should have as it lies on the disk, with zeros where
 // that is unknown. It returns nil if none is known.
@@ -160,6 +171,15 @@ func (d *Depot) PassUnread() bool {
 		d.pass(d.unchecked.byPiece[piece])
 	}
 	return some
+}
+
+// PassAssumed is PassUnread for one piece, which has passed a check.
+func (d *Depot) PassAssumed(piece int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.assumed[piece] {
+		d.pass(d.unchecked.byPiece[piece])
+	}
 }
 
 func (d *Depot) isAssumed(piece int) bool {

@@ -40,6 +40,9 @@ func ReadOutline(out string) (*Outline, error) {
 	return r, err
 }
 
+// Table returns the table of the job's seal, as far as it is kept.
+func (r *Outline) Table() ([]byte, error) { return store.ReadTable(r.beside) }
+
 // MayList reports false only if the job has no file that is wanted. It calls wanted from several goroutines.
 func (r *Outline) MayList(wanted func(dataset.File) bool) bool {
 	return r.mayHavePage(func(p *decodedPage) bool { return slices.ContainsFunc(p.files, wanted) })

@@ -26,7 +26,8 @@ type witness struct {
 
 	judged    func() Judgement // the terms of this run
 	published atomic.Bool
-	recovered []facts.Fact // from the unsynced log, until Witness
+	last      atomic.Pointer[template] // see factAbout
+	recovered []facts.Fact             // from the unsynced log, until Witness
 
 	mu      sync.Mutex
 	marks   Marks
@@ -118,11 +119,35 @@ func (d *Depot) testify(piece int, kind facts.Kind, at int64, root func(nth int)
 	for e := range d.job.Layout.Extents(piece) {
 		f := &d.job.Files[e.File]
 		if !f.Seal && !d.isProven(e.File) && (kind != facts.Summed || f.Checksum.Known() && !d.job.LeftToReader(e.File)) {
-			// A failure to write is for the next sync to report.
-			_ = d.witness.log.Add(facts.Fact{File: facts.Key(*f), Off: e.Offset, Len: int64(e.Size), Hasher: d.job.HasherOf(e.File), Hash: root(nth), Why: d.evidence(kind, e.File, at)})
+			fact := d.factAbout(grounds{e.File, kind, at, d.Marks()})
+			fact.Off, fact.Len, fact.Hash = e.Offset, int64(e.Size), root(nth)
+			_ = d.witness.log.Add(fact) // the next sync tells
 		}
 		nth++
 	}
+}
+
+// grounds are all that a fact's file and evidence depend on.
+type grounds struct {
+	file  int
+	kind  facts.Kind
+	at    int64
+	marks Marks
+}
+
+type template struct {
+	grounds
+	facts.Fact
+}
+
+// factAbout returns a fact that lacks only its range and hash. The pieces of a large file mostly share one.
+func (d *Depot) factAbout(g grounds) facts.Fact {
+	last := d.witness.last.Load()
+	if last == nil || last.grounds != g {
+		last = &template{g, facts.Fact{File: facts.Key(d.job.Files[g.file]), Hasher: d.job.HasherOf(g.file), Why: d.evidence(g.kind, g.file, g.at)}}
+		d.witness.last.Store(last)
+	}
+	return last.Fact
 }
 
 // Inherit takes over what an import has found. Call it before any piece is read or written.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strings"
 
 	"mete/internal/dataset"
@@ -195,6 +196,9 @@ func decodeFacts(list []Fact, record []byte) []Fact {
 func (c *coder) facts(list []Fact, why *Evidence, hasher job.Hasher) []Fact {
 	had := len(list)
 	for last := noFact; len(c.bytes) > 0 && !c.damaged; last = list[len(list)-1] {
+		if len(list) == cap(list) { // append would grow a long list by only a quarter, and leave four times its size as garbage
+			list = slices.Grow(list, len(list)+1)
+		}
 		list = append(list, Fact{Why: why, Hasher: hasher})
 		c.fact(&list[len(list)-1], last)
 	}

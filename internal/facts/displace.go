@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 )
 
@@ -39,6 +40,14 @@ func (j *Judge) unsure(file int, facts []Fact) (extents []int64) {
 		for c.extent = f.Off / size; c.extent*size < f.End(); c.extent++ {
 			claims = append(claims, c)
 		}
+	}
+	if first, end := j.job.Layout.FilePieces(file); end-first > 1 { // most extents have one claim, which spares sorting them
+		seen, again := bitset.New(end-first), bitset.New(end-first)
+		for _, c := range claims {
+			again.Put(int(c.extent), seen.Has(int(c.extent)))
+			seen.Add(int(c.extent))
+		}
+		claims = slices.DeleteFunc(claims, func(c claim) bool { return !again.Has(int(c.extent)) })
 	}
 	// Each group begins with a root, if it has one.
 	slices.SortFunc(claims, func(a, b claim) int {

@@ -29,8 +29,11 @@ func (j *Judge) Prune(file int, facts []Fact) []Fact {
 			j.pruneOverlapping(file, facts, byOffset[:n], dropped)
 		}
 	}
-	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Or(cmp.Compare(a.handiness, b.handiness), cmp.Compare(a.nth, b.nth)) })
-	kept := make([]Fact, 0, len(facts))
+	kept := facts[:0]
+	if slices.ContainsFunc(ranks, func(r rank) bool { return r.handiness != ranks[0].handiness }) {
+		slices.SortStableFunc(ranks, func(a, b rank) int { return cmp.Compare(a.handiness, b.handiness) })
+		kept = make([]Fact, 0, len(facts))
+	}
 	for _, r := range ranks {
 		if !dropped[r.nth] {
 			kept = append(kept, facts[r.nth])

@@ -76,7 +76,7 @@ func (h *holding) owed(now terms) bool {
 	comparable := func(was terms) bool {
 		return was.proof != ownSeal || now.proof == ownSeal && was.sealPiece == now.sealPiece
 	}
-	if h.paid && h.savedBy == nil && comparable(h.readBy) && (h.readBy.proof == now.proof || h.readBy.proof <= hashes && now.proof <= vaultsSeal) {
+	if h.paid && (h.savedBy == nil || h.renamed) && comparable(h.readBy) && (h.readBy.proof == now.proof || h.readBy.proof <= hashes && now.proof <= vaultsSeal) {
 		return true
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {

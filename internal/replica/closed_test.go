@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
 func TestArchivedJobsKeepNoListsInMemory(t *testing.T) {
@@ -45,5 +48,34 @@ func TestACopyIsVerifiedWhileItsRecordIsBeingArchived(t *testing.T) {
 		if flaws, _, err := r.Verify(t.Context()); err != nil || flaws != nil {
 			t.Errorf("once its %s has moved: %v, %v", name, flaws, err)
 		}
+	}
+}
+
+// Each release changes one file, and none finishes. The first has saved all of the file that stays, and the second a piece of the one that changes.
+func TestUnfinishedJobsThatHoldNothingMoreDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	release := func(n int) *job.Job {
+		return newJob(t, func(s *job.Spec) { s.Files[1].Version = fmt.Sprint("release ", n) })
+	}
+	stray := func() string { return filepath.Join(state.StagePath(out), "notes") }
+	for n := range 9 {
+		j := release(n)
+		inherit(t, out, j)
+		if first, end := j.Layout.FilePieces(0); n == 0 {
+			work(t, out, j, func(d *depot.Depot) { write(t, d, j, first, end) })
+			check(t, os.WriteFile(stray(), []byte("the user's"), 0o600))
+		} else if n == 1 {
+			work(t, out, j, func(d *depot.Depot) { write(t, d, j, end, end+1) })
+		}
+	}
+	if bases, err := before(out); err != nil || len(bases) != keptUnfinished+1 {
+		t.Errorf("%d jobs are kept (%v), where only the latest and the second have anything to give", len(bases), err)
+	}
+	if intact := inherit(t, out, release(1)); intact != 1000+100 {
+		t.Errorf("the second release finds %d of its 1,100 saved bytes", intact)
+	}
+	if aside, _ := filepath.Glob(out + store.AsideInfix + "*/notes"); len(aside) != 1 {
+		t.Errorf("the user's file is at %q", aside)
 	}
 }

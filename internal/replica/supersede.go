@@ -4,9 +4,13 @@ import (
 	"errors"
 	"maps"
 	"path"
+	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/job"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -78,4 +82,51 @@ func (r *Replica) holdsBeyond(set fileSet) bool {
 		}
 	}
 	return false
+}
+
+// keptUnfinished is how many of the latest unfinished jobs stay though they hold nothing more. A job that comes back takes its count of reads and its seal's table from there.
+const keptUnfinished = 3
+
+// redundant returns the older unfinished jobs that hold nothing which the job lacks. Each would add the reading of its whole list of files to every later start.
+func (h *importer) redundant(bases []*Replica) (jobs []store.ArchivedJob) {
+	if h.log == nil { // their facts and retractions have not been taken in this run
+		return nil
+	}
+	bases = slices.DeleteFunc(slices.Clone(bases), (*Replica).Published)
+	for base := range unfinished(bases[min(len(bases), keptUnfinished):]) {
+		if !base.Finished() && h.hasAllOf(base) {
+			jobs = append(jobs, store.ArchivedJob{Out: base.out})
+		}
+	}
+	return jobs
+}
+
+// hasAllOf reports whether the job has, whole and in the same version, every file of which an unfinished job has saved anything.
+func (h *importer) hasAllOf(base *Replica) bool {
+	loose, err := depot.LooseBytes(base.Job, base.out)
+	unsynced, find := base.unsyncedFiles(), dataset.NewIndex(h.job.Files).Finder()
+	for old, was := range base.Job.Files {
+		if was.Seal || !base.holdsAny(old) && !unsynced[old] && loose[old] == nil {
+			continue
+		}
+		file, ok := find(was.Name)
+		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed[file] {
+			return false
+		}
+		// A file that is not settled is on no record unless its whole pack has come.
+		piece, _ := h.job.Layout.FilePieces(file)
+		if !h.held[piece] && !h.members.of(file).settled && !slices.ContainsFunc(h.places, func(p *place) bool { return p.Published() && p.listed.Has(file) }) {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// dropJobs removes some archived jobs, once the import is durable. One that cannot be removed stays for the next.
+func dropJobs(out string, jobs []store.ArchivedJob, p store.Policy) {
+	for _, job := range jobs {
+		if ours, err := stagedNames(job.Out, out); err == nil && store.SalvageArchived(out, job, p, ours) == nil {
+			_ = disk.RemoveAll(state.Fenced(out), state.Dir(job.Out))
+		}
+	}
 }

@@ -54,8 +54,8 @@ func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
 
 // hashedAs records, as a node would, that the first file was hashed and had a digest of zeros.
 func hashedAs(t *testing.T, out string) {
-	roots := open(t, out).roots(0)
-	check(t, intact.Update(out, func(r intact.Record) { r.Set("a", intact.File{Roots: intact.Roots(roots)}) }))
+	roots := open(t, out).pieceRoots(0)
+	check(t, intact.Update(out, func(r intact.Record) { r.Set("a", intact.File{Roots: roots}) }))
 }
 
 // A sync may be at work on the same notes, and verify holds no lock.

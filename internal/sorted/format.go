@@ -33,11 +33,11 @@ func (format Format[V]) encode(entries []Entry[V], to *spill) blob {
 	return to.keep(c.page)
 }
 
-// decode reuses the room of some spare entries.
-func (format Format[V]) decode(page []byte, spare []Entry[V]) []Entry[V] {
+// decode reuses the room of some spare entries. It is told about how many bytes their strings take, and returns how many they did.
+func (format Format[V]) decode(page []byte, spare []Entry[V], textBytes int) ([]Entry[V], int) {
 	c, before := &Coder{page: page, reading: true}, &Entry[V]{}
 	entries := slices.Grow(spare[:0], min(len(page), pageEntries/2+1))
-	c.texts.Grow(3 * len(page))
+	c.texts.Grow(textBytes)
 	for len(c.page) > 0 {
 		entries = append(entries, Entry[V]{})
 		e := &entries[len(entries)-1]
@@ -45,7 +45,7 @@ func (format Format[V]) decode(page []byte, spare []Entry[V]) []Entry[V] {
 		format(c, &e.Value, &before.Value)
 		before = e
 	}
-	return entries
+	return entries, c.texts.Len()
 }
 
 func firstName(page []byte) (name string) {

@@ -21,8 +21,9 @@ const (
 
 // A Map is safe for concurrent use.
 type Map[V any] struct {
-	format Format[V]
-	spill  *spill
+	format   Format[V]
+	spill    *spill
+	swelling atomic.Int32 // the bytes of strings that eight bytes of a page give, with some to spare
 
 	mu    sync.RWMutex // a leaf
 	pages []*page[V]
@@ -135,7 +136,7 @@ func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
 	p := m.lockPage(name)
 	wasOpen := p.isOpen
 	if !wasOpen {
-		p.entries, p.isOpen = m.format.decode(m.spill.load(p.encoded), m.takeSpare()), true
+		p.entries, p.isOpen = m.decode(m.spill.load(p.encoded)), true
 	}
 	at := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Name >= name })
 	use(p, at, at < len(p.entries) && p.entries[at].Name == name)
@@ -161,6 +162,15 @@ func (m *Map[V]) opened(p *page[V]) {
 	m.encode(oldest)
 	m.giveSpare(oldest.entries)
 	oldest.entries, oldest.isOpen = nil, false
+}
+
+// decode sizes a page's strings by those of the last, since a buffer that has to grow leaves twice as much garbage.
+func (m *Map[V]) decode(page []byte) []Entry[V] {
+	entries, textBytes := m.format.decode(page, m.takeSpare(), len(page)*int(m.swelling.Load()+2)/8)
+	if len(page) > 0 {
+		m.swelling.Store(int32(9 * textBytes / len(page)))
+	}
+	return entries
 }
 
 func (m *Map[V]) takeSpare() (entries []Entry[V]) {
@@ -217,7 +227,7 @@ func (m *Map[V]) EncodedPage(n int) []byte {
 // Page yields one page's entries as they stand at first, so that goroutines can share out a pass over the map.
 func (m *Map[V]) Page(n int) iter.Seq2[string, V] {
 	return func(yield func(string, V) bool) {
-		entries := m.format.decode(m.EncodedPage(n), m.takeSpare())
+		entries := m.decode(m.EncodedPage(n))
 		defer m.giveSpare(entries)
 		for _, e := range entries {
 			if !yield(e.Name, e.Value) {
@@ -229,7 +239,7 @@ func (m *Map[V]) Page(n int) iter.Seq2[string, V] {
 
 // Rewrite passes each value of one page through change, and reports whether that changed any. Meanwhile, only other pages may be used.
 func Rewrite[V comparable](m *Map[V], n int, change func(name string, v V) V) (changed bool) {
-	entries := m.format.decode(m.EncodedPage(n), m.takeSpare())
+	entries := m.decode(m.EncodedPage(n))
 	defer m.giveSpare(entries)
 	for i, e := range entries {
 		entries[i].Value = change(e.Name, e.Value)

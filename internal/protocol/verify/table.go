@@ -16,10 +16,11 @@ import (
 type table struct {
 	split   map[int][]dataset.Hash // by piece: the entries that lie in several pages, as far as those have come
 	members map[int][]dataset.Hash // by pack: its entries, while the peer lacks it
+	entries []dataset.Hash         // scratch for takeEntries
 }
 
 func (s *State) initSeal() {
-	s.table = table{map[int][]dataset.Hash{}, map[int][]dataset.Hash{}}
+	s.table = table{split: map[int][]dataset.Hash{}, members: map[int][]dataset.Hash{}}
 	first, end := s.Job.Pages()
 	for i := first; i < end; i++ {
 		s.learn(i, s.Job.SealPages[i-first], step.Sealed)
@@ -53,10 +54,10 @@ func (s *State) takePage(i int, data []byte) {
 
 // takeEntries takes a piece's entries from a page, which begins at an offset in the table. It learns the piece's root if all its pages have come.
 func (s *State) takeEntries(i, from int, page []byte) {
-	roots := s.split[i]
-	if roots == nil {
-		roots = make([]dataset.Hash, s.Job.Layout.ExtentsBefore(i+1)-s.Job.Layout.ExtentsBefore(i))
-	}
+	count := s.Job.Layout.ExtentsBefore(i+1) - s.Job.Layout.ExtentsBefore(i)
+	s.entries = slices.Grow(s.entries[:0], count)[:count]
+	roots := s.entries
+	copy(roots, s.split[i])
 	for nth, at := range s.Job.TableOffsets(i) {
 		if at -= from; at > -sha256.Size && at < len(page) {
 			copy(roots[nth][max(-at, 0):], page[max(at, 0):])
@@ -67,22 +68,23 @@ func (s *State) takeEntries(i, from int, page []byte) {
 		pages, whole = pages+1, whole && s.pages.Has(page)
 	}
 	if pages > 1 {
-		s.split[i], roots = roots, slices.Clone(roots)
+		s.split[i] = slices.Clone(roots)
 	}
 	if whole {
 		s.learnSealed(i, roots)
 	}
 }
 
+// learnSealed only borrows the roots.
 func (s *State) learnSealed(i int, roots []dataset.Hash) {
 	root := job.JoinRoots(roots)
-	if len(roots) > 1 {
+	if s.present(i) && s.root[i] == root {
+		s.learn(i, root, step.Sealed)
+		return
+	} else if roots = slices.Clone(roots); len(roots) > 1 {
 		s.members[i] = roots
 	}
-	if s.learn(i, root, step.Sealed); s.Settled(i) {
-		delete(s.members, i)
-		return
-	} else if s.reuse.Earlier == nil || !s.reuse.Earlier(i, roots) {
+	if s.learn(i, root, step.Sealed); s.Settled(i) || s.reuse.Earlier == nil || !s.reuse.Earlier(i, roots) {
 		return
 	}
 	if s.present(i) && s.writing[i] == nil && !s.twice.Has(i) { // the import's guess at it was wrong
