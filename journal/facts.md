@@ -54,6 +54,31 @@ kept the whole file from being tried by the hash. A seal's word now counts there
 
 **Seed 2331 failed in about one run of three.** A spot check was called off while its request was out, and its answer was thrown away, though the vault had billed it. Such an answer is now kept.
 
+## Seeds 9400000 to 9401999
+
+The seeded test of the bill had never run these. 1,998 passed with its model as it stood. Seed 7200811 had failed before.
+
+| Seed | What happened | Who was wrong |
+|---|---|---|
+| 9400116 | A file was changed and then renamed, each time in an unfinished sealed job. Under a seal with its own versions, the first version passed for the newest, because facts under an old name are gathered last. The seal refused those guesses | mete. What is known under a former name now ranks below the rest |
+| 7200811 | A piece of 16 chunks was damaged 12 chunks from its start. The model forgave only chunks fewer than 12 away | The model. One hash names a whole piece, so no program can tell which of its chunks is sound. Finer facts would hash every byte twice. The model now also forgives the rest of a longer piece in which the chunk was paid for or saved |
+| 9400461 | A sealed file was renamed, the next sealed run was killed after 71 ms, and the last run had no manifest | The model. Only a manifest ties the bytes to the new name, and none had done so yet. The model had that rule for hashes, and now has it for seals, until some run saves the chunk again |
+
+A second model read both corrections, and made the second stricter.
+
+## The cost of a fact
+
+With pieces of 2 kB, facts took a tenth of a peer's processor time. Each fact had its own copy of its file's entry, and the codec compared pointers, so it spelled the file out for every piece.
+`Prune` also kept one sorted list of runs for a whole file, which takes time in the square of the pieces when they come in no order.
+A record now names a file once, and `Prune` takes each group of overlapping facts by itself. In a fleet of 200 peers that cut the cost of facts to a third. `BenchmarkTheFactsOfAFirstCopy` holds it.
+
+Compacting after `done` was rejected. It would save about 2% of such a run, but an agent's switch, its twin and the next job all read the log that it replaces.
+
+## Unfinished jobs that pile up
+
+Each release that an agent began and did not finish stayed in the archive, and every later start decoded its list of files three times. With 160,000 files that added 1.5 s for each release.
+An import now removes those beyond the latest three if the job has every file of which they saved anything. The three stay because a release that comes back takes its count of reads and its seal's pages from its old job.
+
 ## What the review found
 
 A second engineer tried to make the judge trust too much, with a seeded test in which one member's reads are damaged. It gave a wrong copy on 23 of 300 sequences, 8 of which the last release fails too.
