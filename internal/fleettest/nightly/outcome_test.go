@@ -90,7 +90,7 @@ func TestAnAgentReportsTheCostOfEachRelease(t *testing.T) {
 }
 
 func waitForFleet(f *Fleet, limit string) *Process {
-	return f.Start("operator", []string{"status", "--fleet", filepath.Join(f.Dir, "fleet.json"), "--key", filepath.Join(f.Dir, "keys", "p0.Key()"), "--wait", limit})
+	return f.Start("operator", []string{"status", "--fleet", filepath.Join(f.Dir, "fleet.json"), "--key", filepath.Join(f.Dir, "keys", "p0.key"), "--wait", limit})
 }
 
 // Just after a release is published, every agent is still done with the last one.
