@@ -138,6 +138,7 @@ func (f osFile) SyncAll() error {
 		if !trustsSyncfs(uint32(disk.Type), unix.ByteSliceToString(system.Release[:])) {
 			return errors.ErrUnsupported
 		}
+		noteSyncAll(fd)
 		return unix.Syncfs(fd)
 	})
 }

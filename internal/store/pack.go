@@ -55,6 +55,7 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 			return err
 		}
 	}
+	t.setTimesAbove(fsys, made)
 	return nil
 }
 
