@@ -1,9 +1,12 @@
 package publish
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"mete/internal/background"
 	"mete/internal/digest"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
@@ -29,25 +32,11 @@ type layout struct {
 
 // place sets the Object of each of the tree's files that has bytes. It uses what the catalog names and the store has, and makes new objects of the rest.
 func (t *tree) place(catalog []object, stored map[string]storage.Object, epoch string) layout {
-	l := layout{from: make(map[digest.Sum]int, len(t.Files))}
-	for i := len(t.Files) - 1; i >= 0; i-- {
-		if t.Files[i].Object = ""; t.Files[i].Size > 0 {
-			l.from[t.Sums[i]] = i
-		}
+	for i := range t.Files {
+		t.Files[i].Object = ""
 	}
-	chunk := int64(t.cut.ChunkSize)
-	use := func(o object) {
-		for _, m := range o.members {
-			if i, wanted := l.from[m.sum]; wanted && t.Files[i].Object == "" && aligned(m.offset, m.size, chunk) {
-				t.Files[i].Object = repo.Place{Key: o.key, Offset: m.offset}.String()
-			}
-		}
-	}
-	for _, o := range catalog {
-		if has(stored, o.key) && !o.isSparse() {
-			use(o)
-		}
-	}
+	l, chunk := layout{from: t.byContent()}, int64(t.cut.ChunkSize)
+	t.use(slices.DeleteFunc(slices.Clone(catalog), func(o object) bool { return !has(stored, o.key) || o.isSparse() }))
 	b := bundle{chunk: chunk}
 	for i, f := range t.Files {
 		switch m := (member{size: f.Size, sum: t.Sums[i]}); {
@@ -63,15 +52,46 @@ func (t *tree) place(catalog []object, stored map[string]storage.Object, epoch s
 	if b.size > 0 {
 		l.fresh = append(l.fresh, b.object(epoch))
 	}
-	for _, o := range l.fresh {
-		use(o)
-	}
+	t.use(l.fresh)
 	for i, f := range t.Files {
 		if f.Size > 0 && f.Object == "" { // it has the bytes of an earlier file
 			t.Files[i].Object = t.Files[l.from[t.Sums[i]]].Object
 		}
 	}
 	return l
+}
+
+// indexContents returns the first file that has each content.
+func (t *tree) indexContents() map[digest.Sum]int {
+	first := make(map[digest.Sum]int, len(t.Files))
+	for i := len(t.Files) - 1; i >= 0; i-- {
+		if t.Files[i].Size > 0 {
+			first[t.Sums[i]] = i
+		}
+	}
+	return first
+}
+
+// use gives each such file that has no place yet one in the first object that has its bytes. It searches the objects on several cores.
+func (t *tree) use(objects []object) {
+	type placing struct {
+		file  int
+		place string
+	}
+	first, chunk := t.byContent(), int64(t.cut.ChunkSize)
+	for found := range background.Ahead(len(objects), func(n int, found []placing) []placing {
+		found = found[:0]
+		for _, m := range objects[n].members {
+			if i, wanted := first[m.sum]; wanted && aligned(m.offset, m.size, chunk) {
+				found = append(found, placing{i, repo.Place{Key: objects[n].key, Offset: m.offset}.String()})
+			}
+		}
+		return found
+	}) {
+		for _, p := range found {
+			t.Files[p.file].Object = cmp.Or(t.Files[p.file].Object, p.place)
+		}
+	}
 }
 
 // has reports whether the store has an object, whole as far as a listing can tell.

@@ -34,6 +34,7 @@ type tree struct {
 	release repo.Release
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
 	stoodStill func() error
+	byContent  func() map[digest.Sum]int // awaits indexContents, which does too
 	*seal.Hashed
 	copied atomic.Int64 // bytes of new objects that the store has copied from older ones
 }
@@ -148,7 +149,9 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 		}
 		return err
 	})
+	t.byContent = sync.OnceValue(t.indexContents)
 	go t.stoodStill()
+	go t.byContent()
 	sum := digest.Of(t.Files, func(file int) digest.Sum { return t.Sums[file] })
 	t.release.Digest, t.release.Content = sum.String(), contentOf(sum, t.subject.TopMode, t.Files)
 	return nil

@@ -160,6 +160,7 @@ func (b *twinBuilder) add(name string, e entry) error {
 		}
 		return nil
 	}
+	mayClone := !b.cloneless
 	made, err := b.duplicate(name, from, to, info)
 	if now, _, _ := disk.Stat(b.fs, from); err == nil && made && e.describes(now) {
 		b.unsynced = append(b.unsynced, to)
@@ -170,7 +171,10 @@ func (b *twinBuilder) add(name string, e entry) error {
 	} else if errors.Is(err, fs.ErrPermission) || disk.Damaged(err) || disk.Missing(err) { // the next job will see to that file
 		err = nil
 	}
-	return cmp.Or(err, disk.RemoveAll(b.fs, to))
+	if err = cmp.Or(err, disk.RemoveAll(b.fs, to)); err == nil && mayClone && b.cloneless && !made {
+		return b.add(name, e) // a single link that the next job must make has it write this copy's receipt again
+	}
+	return err
 }
 
 // duplicate clones a file, or copies it if the plan says so. A copy has holes in place of long runs of zeros.
