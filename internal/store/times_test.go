@@ -184,7 +184,6 @@ func TestATwinsLinkDoesNotKeepTheOlderVersionsTime(t *testing.T) {
 	for name, bring := range map[string]func(at site, s *store.Store, j *job){
 		"its pack is fetched": site.writeAll,
 		"its pack is found in place": func(at site, s *store.Store, j *job) {
-			must(at.t, s.WriteRemnant(0, 0, j.contents[0])) // the twin lacks the file on which it tried to make a clone
 			for i := range j.layout.Pieces() {
 				s.Record(j.piece(i))
 			}
@@ -201,6 +200,7 @@ func TestATwinsLinkDoesNotKeepTheOlderVersionsTime(t *testing.T) {
 			must(t, err)
 			must(t, errors.Join(s.TakeTwin(), s.ReleaseTwin(), s.Close()))
 			equal(t, "names of the older file", older.stat("b/0001").Links, 2)
+			equal(t, "names of the file on which the twin tried to make a clone", older.stat(first.layout.Files[0].Name).Links, 2)
 
 			s, _, err = store.Open(options)
 			must(t, err)
