@@ -79,3 +79,25 @@ func TestUnfinishedJobsThatHoldNothingMoreDoNotPileUp(t *testing.T) {
 		t.Errorf("the user's file is at %q", aside)
 	}
 }
+
+// Two jobs have saved other bytes under one version. The later ones take those of the second.
+func TestAnUnfinishedJobWithOtherBytesUnderTheSameVersionStays(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	for n := range 7 {
+		j := newJob(t, func(s *job.Spec) { s.Files[1].Version = fmt.Sprint("release ", n) })
+		first, end := j.Layout.FilePieces(0)
+		if n > 1 {
+			inherit(t, out, j)
+			continue
+		}
+		work(t, out, j, func(d *depot.Depot) {
+			if write(t, d, j, first, end); n == 0 {
+				settle(t, d, j, first, make([]byte, j.Layout.Piece(first).Size))
+			}
+		})
+	}
+	if bases, err := before(out); err != nil || len(bases) != keptUnfinished+1 {
+		t.Errorf("%d jobs are kept (%v), and not just the latest and the first", len(bases), err)
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"path"
@@ -110,7 +111,7 @@ func (h *importer) hasAllOf(base *Replica) bool {
 			continue
 		}
 		file, ok := find(was.Name)
-		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed[file] {
+		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed[file] || h.mayDiffer(file, base, old) {
 			return false
 		}
 		// A file that is not settled is on no record unless its whole pack has come.
@@ -120,6 +121,25 @@ func (h *importer) hasAllOf(base *Replica) bool {
 		}
 	}
 	return err == nil
+}
+
+// mayDiffer reports whether an unfinished job may have settled other bytes of a file than the job has taken, as when a vault keeps an ETag.
+func (h *importer) mayDiffer(file int, base *Replica, old int) bool {
+	layout := h.job.Layout
+	if !h.job.HashesFileLike(file, base.Job, old) || h.job.Files[file].Checksum != base.Job.Files[old].Checksum {
+		return true
+	}
+	first, end := layout.FilePieces(file)
+	oldFirst, _ := base.Job.Layout.FilePieces(old)
+	for nth, root := range h.store.Roots(first, end) {
+		if layout.Packed(file) {
+			root = cmp.Or(h.members.of(file).root, h.packs[root].Root(h.job, nthExtent(layout, file, first)))
+		}
+		if was := base.rootOf(old, oldFirst+nth); was != (dataset.Hash{}) && was != root {
+			return true
+		}
+	}
+	return false
 }
 
 // dropJobs removes some archived jobs, once the import is durable. One that cannot be removed stays for the next.
