@@ -3,6 +3,8 @@ package depot
 import (
 	"cmp"
 	"errors"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,11 +23,22 @@ import (
 func PublishedAlike(out string, j *job.Job) bool { return publishedAlike(out, j, dataset.File.Same) }
 
 // PublishedUnlike reports whether the copy at out is surely that of a finished job other than j, and has other files.
+// It reports false if that job's journal cannot be read, which must stop the run.
 func PublishedUnlike(out string, j *job.Job) bool {
 	old, err := ReadOutline(out)
 	return err == nil && old.Published && old.id != j.ID && !old.lists(j, func(a, b dataset.File) bool {
 		return a.Name == b.Name && a.Size == b.Size && a.Version == b.Version && a.Mode == b.Mode && a.Link == b.Link
-	})
+	}) && canRead(state.Journal.In(state.Dir(out)))
+}
+
+func canRead(path string) bool {
+	f, err := disk.OS.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	_, err = io.Copy(io.Discard, io.NewSectionReader(f, 0, math.MaxInt64))
+	return err == nil
 }
 
 // publishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same files.
