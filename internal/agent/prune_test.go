@@ -18,7 +18,7 @@ func choiceOf(v version) choice {
 }
 
 func pruner(s *versions, keep int) *target {
-	return &target{release: new(observation), agent: &agent{Config: Config{Keep: Keep{Count: keep}, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}}
+	return &target{release: new(observation), agent: &agent{Config: Config{Room: new(Room), Keep: Keep{Count: keep}, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}}
 }
 
 // showEmpty makes a version that has no files, and switches to it.

@@ -14,6 +14,7 @@ import (
 // A tree of this size has a twin of hard links, a base of facts, and versions that are deleted after the switch.
 func TestNightsOfManySmallFilesCostWhatChanged(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
+		skipIfFull(f)
 		const files = 1100
 		name := func(n int) string { return fmt.Sprintf("d%02d/f%04d", n/50, n) }
 		for n := range files {
