@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"mete/internal/testsize"
 )
 
 // Each block of each state file is zeroed in turn. The next run must buy no more than it does with sound state.
@@ -22,6 +24,7 @@ func TestNoBadBlockInAFinishedCopysStateCostsAVaultRead(t *testing.T) {
 		for _, rule := range []string{"crash", "quorum", "seal"} {
 			for _, next := range []string{"same data", "next release"} {
 				t.Run(command+"/"+rule+"/"+next, func(t *testing.T) {
+					testsize.Sample(t, 3)
 					s, faults := newShopWithFolders(t), savedState{rule: rule}.faults()
 					sealReads := s.countSealReads()
 					if rule == "seal" {

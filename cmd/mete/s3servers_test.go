@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"mete/internal/testsize"
 )
 
 // This file tries S3 servers that check signatures, on objects that awscli and rclone
@@ -124,6 +126,9 @@ var uploaders = map[string]uploader{
 
 // One bit of every object flips, on its way to the first peer that reads from it.
 func TestFlippedBitsFromRealS3Servers(t *testing.T) {
+	if !testsize.Race {
+		testsize.OnlyFull(t)
+	}
 	t.Parallel()
 	for program := range s3Servers {
 		t.Run(program, func(t *testing.T) {

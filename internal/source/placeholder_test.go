@@ -41,28 +41,31 @@ func TestAnObjectWhoseETagIsAPlaceholderIsVersionedByItsTime(t *testing.T) {
 	t.Parallel()
 	const onlyShared = "9b2cf535f27731c974343645a3985328-1" // a listing shows this for what it is, by its two sizes
 	for _, etag := range []string{strings.Repeat("0", 32) + "-1", "default-etag", "1", "d41d8cd98f00b204e9800998ecf8427e", "0123456789abcdef0123456789abcdef-1", onlyShared} {
-		var written atomic.Int64
-		h := gateway(&written, func(string) string { return etag })
-		bucket := ServeS3(t, h)
-		urls := []string{"s3://bucket/ref/", "s3://bucket/ref/a", Serve(t, h) + "bucket/ref/a"}
-		if etag == onlyShared {
-			urls = urls[:1]
-		}
-		for _, url := range urls {
-			src := MustNew(t, url, bucket)
-			old := MustList(t, src)[0]
-			if stat, err := src.Stat(t.Context(), old.Name); err != nil || stat != old || !source.VersionIsMtime(old) || old.Checksum.Known() {
-				t.Errorf("%s at %s is listed as %+v, and described as %+v (%v)", etag, url, old, stat, err)
+		t.Run(etag, func(t *testing.T) {
+			t.Parallel()
+			var written atomic.Int64
+			h := gateway(&written, func(string) string { return etag })
+			bucket := ServeS3(t, h)
+			urls := []string{"s3://bucket/ref/", "s3://bucket/ref/a", Serve(t, h) + "bucket/ref/a"}
+			if etag == onlyShared {
+				urls = urls[:1]
 			}
-			MustRead(t, MustNew(t, url, bucket), old, 1, 2)
-			written.Add(1)
-			if _, err := src.Open(t.Context(), old, 1, 2); !errors.Is(err, source.ErrChanged) {
-				t.Errorf("%s at %s: a read of the old version ends with %v", etag, url, err)
+			for _, url := range urls {
+				src := MustNew(t, url, bucket)
+				old := MustList(t, src)[0]
+				if stat, err := src.Stat(t.Context(), old.Name); err != nil || stat != old || !source.VersionIsMtime(old) || old.Checksum.Known() {
+					t.Errorf("%s at %s is listed as %+v, and described as %+v (%v)", etag, url, old, stat, err)
+				}
+				MustRead(t, MustNew(t, url, bucket), old, 1, 2)
+				written.Add(1)
+				if _, err := src.Open(t.Context(), old, 1, 2); !errors.Is(err, source.ErrChanged) {
+					t.Errorf("%s at %s: a read of the old version ends with %v", etag, url, err)
+				}
+				if MustList(t, src)[0].Same(old) {
+					t.Errorf("%s at %s: a new file passes for the old", etag, url)
+				}
 			}
-			if MustList(t, src)[0].Same(old) {
-				t.Errorf("%s at %s: a new file passes for the old", etag, url)
-			}
-		}
+		})
 	}
 }
 
