@@ -109,6 +109,9 @@ the holders differ. A node that others enter by also calls each of its own `--jo
 there are at most eight, until it has reached them. A node that cannot find its fleet asks a node of
 `--join` every five seconds whom it has met, which works even if that one has not begun the job.
 
+A node whose table has too few live holders to finish, and no whole copy, calls one of the other nodes that it has met each second. A finished node
+repeats its introductions when it loses a node that had accepted one. [Both let a restarted node of `--join` find its fleet.](unsteady-fleet-tests.md)
+
 A node of `--join` need not sync every dataset. For up to 256 that it lacks, it notes who has introduced itself, and refers
 later callers to them, `mete status` and `mete sync` too. It must have some dataset under the same secret.
 

@@ -32,7 +32,8 @@ That showed two gaps, and neither needs the seal.
 | Finished nodes dial the new addresses of `--join` | It misses a node that comes back at its old address under a seal, and needs faster lookups everywhere |
 | A longer stay | It only moves the edge, and every fleet that loses a node would pay for it |
 
-`TestARestartedNodeOfJoinFindsThoseWhoStayForIt` has the cases. Before the mend, its row with a newcomer failed in 6 runs of 8, and its row with an old fleet in 3 of 8.
+`TestAFedNodeCallsWhomItHasMetOnlyIfItsIslandCannotFinish` holds the core to the first rule, with no randomness, and a planted bug removes that rule.
+`TestARestartedNodeOfJoinFindsThoseWhoStayForIt` has the cases for a whole fleet. Before the mend, its row with a newcomer failed in 6 runs of 8, and its row with an old fleet in 3 of 8.
 Its first forms passed without the mend: two nodes can finish a job of three seats by their picks, and a node that reads through a thin downlink is hungry at once.
 
 ## Should runs be made repeatable?

@@ -8,6 +8,8 @@ var inSeats = []mutant{
 		"sim.TestNoMovesOrRestartsTakeALoneNodePastItsBound", "a bound on reads was passed"},
 	{"a node with no seat has credit", "protocol/budget/budget.go", "b.view.Follows() && !b.seated", "b.view.Follows() && !b.view.Job.Seats",
 		"sim.TestNoMovesOrRestartsTakeALoneNodePastItsBound", "with no seat"},
+	{"an island that is too small calls nobody until it starves", "protocol/swarm/seats.go", "s.recruit()", "",
+		"protocol.TestAFedNodeCallsWhomItHasMetOnlyIfItsIslandCannotFinish", "called the outsider: false"},
 	{"nobody picks", "protocol/poll/read.go", "p.budget.Pick(p.rand.IntN)", "",
 		"sim.TestTheHalvingRuleAloneFinishesAJob", "never finished"},
 	{"a dead member keeps its seat", "protocol/seat/seat.go", "len(abandoned) > 0 && ", "len(abandoned) < 0 && ",
