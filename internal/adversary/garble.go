@@ -121,12 +121,12 @@ func alterRelay(l *liar) {
 func feignThin(l *liar) {
 	l.oblige(l.part(l.self))
 	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) {
-		m.Thin, m.Speeds = true, wire.Speeds{Down: 1, Up: 1, Relays: true}
+		m.Thin, m.Speeds = true, wire.Speeds{Down: 1, Up: 1}
 	})
 	l.each(&l.swarm, time.Second, func(c *Link) {
 		for range min(l.pieces, 16) {
 			if i := l.rand.IntN(l.pieces); c.have.Has(i) {
-				c.offer(true, i, i+1)
+				c.send(&wire.Have{Fresh: true, Carry: true, Runs: []wire.Run{{From: i, To: i + 1}}})
 			}
 		}
 		c.send(&wire.Delegate{Pieces: []int{l.rand.IntN(l.pieces)}, Due: 1 << 30})

@@ -126,23 +126,37 @@ func (d *dealer) deal(runs []run, most int) []run {
 }
 
 // A ring holds every member's points in ascending order. The low 16 bits of a point are its member.
-type ring []uint64
+type ring struct {
+	points []uint64
+	// The points are spread evenly, so their top bits tell where to look. starts has the first index for each value of those.
+	starts []int32
+	shift  int
+}
 
 func newRing(members []string) ring {
-	r := make(ring, 0, pointsPerMember*len(members))
+	size := pointsPerMember * len(members)
+	top := max(bits.Len(uint(size))-1, 0)
+	r := ring{points: make([]uint64, 0, size), starts: make([]int32, 1<<top+1), shift: 64 - top}
 	for member, name := range members {
+		key := xxh3.HashString(name)
 		for n := range uint64(pointsPerMember) {
-			r = append(r, point(xxh3.HashString(name), n)<<16|uint64(member))
+			p := point(key, n)<<16 | uint64(member)
+			r.points = append(r.points, p)
+			r.starts[p>>r.shift+1]++
 		}
 	}
-	slices.Sort(r)
+	slices.Sort(r.points)
+	for n := range r.starts[1:] {
+		r.starts[n+1] += r.starts[n]
+	}
 	return r
 }
 
 // owner returns the member whose point is the next on the ring.
 func (r ring) owner(point uint64) uint16 {
-	at, _ := slices.BinarySearch(r, point)
-	return uint16(r[at%len(r)])
+	from, to := r.starts[point>>r.shift], r.starts[point>>r.shift+1]
+	at, _ := slices.BinarySearch(r.points[from:to], point)
+	return uint16(r.points[(int(from)+at)%len(r.points)])
 }
 
 // point returns the nth number of the SplitMix64 sequence that begins at key.

@@ -31,7 +31,6 @@ type Speeds struct {
 	Due      int     // milliseconds; it takes over reads only from a member that would need longer for them
 	Late     int     // thousandths of its floor for which its downlink has stood idle
 	Full     bool    // its downlink has had a queue at that rate. If not, it may be faster than it knows
-	Relays   bool    // it offers each of its reads as fresh to one neighbour, which is to export it and say that it has it
 	Faster   []Speed // at most MaxFaster of its fastest neighbours
 }
 
@@ -54,7 +53,6 @@ func (m *Speeds) code(c *coder) {
 	c.index(&m.Due)
 	c.index(&m.Late)
 	c.flag(&m.Full)
-	c.flag(&m.Relays)
 	length(c, &m.Faster, MaxFaster)
 	for n := range m.Faster {
 		c.index(&m.Faster[n].Peer)

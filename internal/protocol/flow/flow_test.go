@@ -81,6 +81,23 @@ func TestABriefQueueDoesNotMarkADownlinkFullWhileTheUplinkCarriesMore(t *testing
 	}
 }
 
+// In an even fleet every uplink is needed in full, so a queue on one is no sign that it is narrow.
+func TestAFullUplinkIsNarrowOnlyIfADownlinkIsFaster(t *testing.T) {
+	paths := slices.Repeat([]Path{{Dialed: true, RoundTrip: time.Millisecond, Out: 600 * time.Millisecond}}, usualLinks)
+	for top, narrow := range map[float64]bool{rate: false, 2 * rate: true} {
+		c := New(1000, false)
+		for range 20 {
+			c.SetTime(c.now + step.TickEvery)
+			c.Down.Passed(rate / 10)
+			c.Up.Passed(rate / 10)
+			c.Steer(step.TickEvery, paths, Need{Top: top, Fetching: true})
+		}
+		if c.Narrow() != narrow {
+			t.Errorf("beside a downlink of %.0f, an uplink of %.0f is narrow: %v", top, rate, c.Narrow())
+		}
+	}
+}
+
 func TestThePaceOfRecipesEndsWithThem(t *testing.T) {
 	c := New(1000, false)
 	c.In.Pending, c.Spared.Pending = 100*rate, 99*rate

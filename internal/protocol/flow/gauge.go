@@ -54,6 +54,9 @@ func (g *Gauge) measure(now, elapsed, memory time.Duration) {
 	}
 }
 
+// span is the time over which Rate was measured.
+func (g *Gauge) span(now time.Duration) time.Duration { return now - g.samples[0].at }
+
 // Limits returns the speeds at which the links have been full.
 func (c *Controller) Limits() step.Speeds {
 	switch {

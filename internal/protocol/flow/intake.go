@@ -13,10 +13,9 @@ const leastWindow = 16 << 10
 // intake finds out what the downlink carries, and keeps its queue to milliseconds while others wait for this node. The
 // acknowledgements for all that it sends pass that queue, and so do its reads. Queues of seconds are for downlink.go.
 type intake struct {
-	filling  time.Duration // for how long the downlink has had a queue, near its best rate
-	filled   float64       // that rate, when it last had one for long
-	filledAt time.Duration
-	roomy    time.Duration // for how long it has had none, with the usual windows
+	filling time.Duration // for how long the downlink has had a queue, near its best rate
+	filled  float64       // that rate, when it last had one for long
+	roomy   time.Duration // for how long it has had none, with the usual windows
 
 	room  float64 // bytes that all windows together may keep queued, or 0 for the usual
 	tight float64 // the round trips by which the windows of far links are narrowed
@@ -39,11 +38,7 @@ func (c *Controller) measureIntake(elapsed time.Duration) {
 	if in.filling += elapsed; !queued || choked || c.Down.Rate < 0.75*c.Down.Best {
 		in.filling = 0
 	} else if in.filling >= 2*step.TickEvery {
-		in.filled, in.filledAt = c.Down.Best, c.now
-	}
-	// Few uplinks are the wider. A node that sends much faster than it receives is more likely to be starved by neighbours that take it for slow.
-	if c.Up.Best > Gap*c.Down.Best && c.now-in.filledAt > LongQueue {
-		in.filled = 0
+		in.filled = c.Down.Best
 	}
 	if in.roomy += elapsed; queued || in.room > 0 {
 		in.roomy = 0
@@ -88,6 +83,7 @@ func (c *Controller) MostPulls() int {
 }
 
 // Full reports whether the downlink has been seen to carry no more than its best rate. If not, that rate may only be what the neighbours gave.
+// Few uplinks are the wider. So if a node sends clearly faster than it receives, the queue that it has seen was more likely its neighbours'.
 func (c *Controller) Full() bool {
-	return c.Down.Best < 1.2*c.intake.filled && c.intake.filled < 1.2*c.Down.Best
+	return c.Down.Best < 1.2*c.intake.filled && c.intake.filled < 1.2*c.Down.Best && c.Up.Rate < 1.25*c.Down.Best
 }

@@ -29,18 +29,20 @@ type queues struct {
 
 // A Need says what there is to gain by limiting a node's links.
 type Need struct {
-	Fetching bool // it still lacks pieces
-	Uneven   bool // speeds differ among its neighbours
-	Ranked   bool // some pieces are to be sent before others
-	Awaited  bool // other nodes wait for what it reads or sends
-	Reading  bool // its reads are behind
+	Leisure  time.Duration // a delay in acting that would cost the job little
+	Top      float64       // the fastest downlink nearby, in bytes a second
+	Fetching bool          // it still lacks pieces
+	Uneven   bool          // speeds differ among its neighbours
+	Ranked   bool          // some pieces are to be sent before others
+	Awaited  bool          // other nodes wait for what it reads or sends
+	Reading  bool          // its reads are behind
 }
 
 // Steer measures both directions of the link, and sets their limits.
 func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 	c.measureQueues(paths)
-	c.queues.discount(elapsed)
-	if c.measureUplink(elapsed); need.Fetching {
+	c.queues.discount(elapsed, need.Leisure)
+	if c.measureUplink(elapsed, need.Top); need.Fetching {
 		c.measureIntake(elapsed)
 	}
 	c.steerUplink(elapsed, need)
@@ -51,6 +53,9 @@ func (c *Controller) Steer(elapsed time.Duration, paths []Path, need Need) {
 func tolerated(wait time.Duration, rate float64) time.Duration {
 	return wait + time.Duration(queuedPerLink/max(rate, queuedPerLink)*float64(time.Second))
 }
+
+// Busy reports whether this node has lately waited for a processor for long enough to slow its links.
+func (c *Controller) Busy() bool { return c.queues.jitter > shortQueue }
 
 // QueueIn is how long all messages wait on their way in.
 func (c *Controller) QueueIn() time.Duration { return c.queues.in }
@@ -90,8 +95,13 @@ func (c *Controller) measureQueues(paths []Path) {
 }
 
 // discount takes off the queues what waiting for a processor could explain. Such waits also make the ticks late.
-func (q *queues) discount(elapsed time.Duration) {
-	q.jitter += (min(max(elapsed-step.TickEvery, 0), LongQueue) - q.jitter) / 4
+// They spoil the rates too, for some time after, so a job that is at leisure remembers them for longer.
+func (q *queues) discount(elapsed, leisure time.Duration) {
+	late, ticks := min(max(elapsed-step.TickEvery, 0), LongQueue), time.Duration(4)
+	if late < q.jitter {
+		ticks = max(ticks, min(2*leisure, memory/8)/step.TickEvery)
+	}
+	q.jitter += (late - q.jitter) / ticks
 	j := 2 * q.jitter
 	q.in, q.out, q.ownOut = max(q.in-j, 0), max(q.out-j, 0), max(q.ownOut-j, 0)
 }

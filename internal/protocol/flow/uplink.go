@@ -20,9 +20,10 @@ type uplink struct {
 }
 
 // probeNarrow is how long a narrow uplink is held under its known rate before a higher one is tried. A try that fails stalls the download.
+// That costs less if the uplink is over a quarter as fast as the downlink, and so it is then tried sooner.
 const probeNarrow = 15 * time.Second
 
-func (c *Controller) measureUplink(elapsed time.Duration) {
+func (c *Controller) measureUplink(elapsed time.Duration, top float64) {
 	u, q := &c.uplink, &c.queues
 	if q.ownOut > tolerated(shortQueue, c.Up.Best) && q.ownOut >= 2*q.in {
 		u.choked, u.lastChoked = u.choked+elapsed, c.now
@@ -37,10 +38,12 @@ func (c *Controller) measureUplink(elapsed time.Duration) {
 	default:
 		c.Up.measure(c.now, elapsed, idleMemory)
 	}
-	full := u.choked >= 2*step.TickEvery && c.Up.Rate > 0.7*c.Up.Best
+	// A rate is the uplink's limit only if there was a queue for most of the time over which it was measured.
+	full := u.choked >= max(2*step.TickEvery, c.Up.span(c.now)/2) && c.Up.Rate > 0.7*c.Up.Best
 	// A choked uplink hides how wide the downlink is. So a very long queue counts too, until the downlink has had time to show that.
 	hidden := !c.Full() && q.ownOut > tolerated(chokingQueue, c.Up.Best) || u.narrow && c.now-u.lastChoked < 3*LongQueue/2
-	u.narrow = (u.narrow || full) && (Gap*c.Up.Best < c.Down.Best || hidden) && c.now-u.lastChoked < memory*3/4
+	// In an even fleet many uplinks have such a queue, as all are needed in full. So some neighbour must be faster too.
+	u.narrow = (u.narrow || full) && (Gap*c.Up.Best < c.Down.Best || hidden && Gap*c.Up.Best < top) && c.now-u.lastChoked < memory*3/4
 }
 
 func (c *Controller) steerUplink(elapsed time.Duration, need Need) {
@@ -63,7 +66,7 @@ func (c *Controller) steerUplink(elapsed time.Duration, need Need) {
 // steerNarrow drains the queue while there is one. Otherwise it sets a part of the best rate, which falls with each queue and then creeps up.
 func (c *Controller) steerNarrow(elapsed time.Duration) {
 	u, most := &c.uplink, 0.85
-	if u.calm += elapsed; u.calm > probeNarrow {
+	if u.calm += elapsed; u.calm.Seconds() > probeNarrow.Seconds()*min((c.Down.Best/max(c.Up.Best, 1)-1)/3, 1) {
 		most = 1.25
 	}
 	u.part = min(cmp.Or(u.part, 0.8)+0.05*elapsed.Seconds(), most)

@@ -44,7 +44,7 @@ func (s *Swarm) delegate(elapsed time.Duration) {
 	if r.late += elapsed; surplus <= 0 {
 		r.late = 0
 	}
-	if r.late < 3*briskBeat/2+max(s.patience-usualPatience, 0) {
+	if r.late < max(3*briskBeat/2, s.leisure())+max(s.patience-usualPatience, 0) {
 		return
 	}
 	work, size := s.advice.Unread()+s.backlog(), s.job.Layout.PieceSize()

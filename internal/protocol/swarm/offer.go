@@ -41,6 +41,10 @@ func (s *Swarm) Export(i int) {
 		s.relay.routed.Add(i)
 		s.relay.unsent = append(s.relay.unsent, i)
 	}
+	s.offerAbroad(i)
+}
+
+func (s *Swarm) offerAbroad(i int) {
 	for _, l := range s.links {
 		if l.offers.exporting && s.offered.Has(i) {
 			s.queueOffer(l, i)
@@ -88,7 +92,7 @@ func (s *Swarm) Changed(i int) bool {
 	s.offered.Put(i, relayed)
 	s.news = true
 	for _, l := range s.links {
-		if relayed && l.relays && l.fresh.Has(i) { // by whichever way it came
+		if relayed && l.toCarry.Has(i) { // by whichever way it came
 			s.carry(l, i)
 		} else if relayed {
 			s.queueOffer(l, i)
@@ -181,6 +185,8 @@ func (s *Swarm) tellIfDue(l *link) {
 func (s *Swarm) tell(l *link) {
 	o := &l.offers
 	s.sendHave(l, o.fresh, true)
+	// A piece may have become an export since it was queued. Its plain offer would take the fresh one back.
+	o.plain = slices.DeleteFunc(o.plain, func(i int) bool { _, fresh := slices.BinarySearch(o.fresh, i); return fresh })
 	s.sendHave(l, o.plain, false)
 	o.fresh, o.plain = emptied(o.fresh), emptied(o.plain)
 }
@@ -193,6 +199,7 @@ func emptied(list []int) []int {
 	return list[:0]
 }
 
+// sendHave sorts some pieces, and offers those that the neighbour may lack.
 func (s *Swarm) sendHave(l *link, pieces []int, fresh bool) {
 	slices.Sort(pieces)
 	var runs []wire.Run

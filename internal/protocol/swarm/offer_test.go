@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -67,5 +68,23 @@ func TestALongListOfOffersWaitsForRoomAndArrivesWhole(t *testing.T) {
 				t.Errorf("it was told of %d pieces, where %d are offered", told.Count(0, pieces), s.offered.Count(0, pieces))
 			}
 		})
+	}
+}
+
+// The importer would otherwise take the piece for one that others export, and its region would lack it until the end.
+func TestAPlainOfferThatWasQueuedFirstDoesNotTakeBackAFreshOne(t *testing.T) {
+	l := &link{have: bitset.New(8), offers: offers{plain: []int{5, 3}, fresh: []int{7, 3}}}
+	s := &Swarm{out: new(step.Out), offered: bitset.New(8)}
+	s.offered.AddRange(0, 8)
+	s.tell(l)
+	fresh := map[int]bool{}
+	for _, effect := range s.out.Effects {
+		have := effect.(step.Send).Message.(*wire.Have)
+		for _, r := range have.Runs {
+			fresh[r.From] = have.Fresh
+		}
+	}
+	if want := map[int]bool{3: true, 5: false, 7: true}; !maps.Equal(fresh, want) {
+		t.Errorf("the offers that stand are %v, not %v", fresh, want)
 	}
 }

@@ -125,10 +125,12 @@ func (s *Swarm) tendExtras() {
 	if s.view.Complete() || own == 0 {
 		return
 	}
+	// More links help a member that trails only if neither its downlink nor its processor is to blame.
+	trails := s.trailsBy() > max(farBehind, s.leisure()).Seconds() && !s.flow.Full() && s.flow.QueueIn() < flow.Bloated/4 && !s.flow.Busy()
 	for _, l := range s.links {
 		if c := &s.contacts[l.peer]; l.dialed && s.now < c.extra {
 			extras++
-			if s.speeds.uneven && !l.finished && !s.muted(l) || l.stream.Rate*4*usualLinks > own {
+			if (s.speeds.uneven || trails) && !l.finished && !s.muted(l) || l.stream.Rate*usualLinks > own {
 				c.extra = max(c.extra, s.now+lease/2)
 			}
 		}
@@ -136,7 +138,7 @@ func (s *Swarm) tendExtras() {
 	near, far := s.circles(own)
 	s.speeds.lonely = s.speeds.uneven && near.equals < wantedEquals && !slower(own, s.speeds.top) && s.looksAbroad()
 	wanted, ending := 0.0, s.Furthest()*8 > s.view.Pieces()*7
-	if s.trailsBy() > farBehind.Seconds() && !s.flow.Full() && s.flow.QueueIn() < flow.Bloated/4 {
+	if trails {
 		wanted = usualLinks
 	} else if ending && s.advice.Unread()+s.backlog() == 0 || len(s.heardOf) == 0 && !s.speeds.uneven {
 		return

@@ -58,11 +58,13 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 		s.noteWarm(l, r)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
-			if i := r.From; l.relays && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
-				s.carry(l, i)
-			}
 		} else {
 			l.fresh.RemoveRange(r.From, r.To)
+		}
+		if i := r.From; m.Carry && len(m.Runs) == 1 {
+			if l.toCarry.Add(i); s.offered.Has(i) {
+				s.carry(l, i)
+			}
 		}
 	}
 	if len(l.offers.entrusted) > 0 {

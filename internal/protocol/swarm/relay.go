@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -24,6 +25,12 @@ type relay struct {
 // carrier reports whether a neighbour would pass a piece on sooner than this member can. A follower exports nothing.
 func (s *Swarm) carrier(l *link) bool {
 	return l.briefed && !l.dependent && (!l.remote() || !l.open && !s.regional) && !l.thin && !l.finished && slower(s.sendRate(), l.up) && !s.muted(l)
+}
+
+// burdened reports whether one copy of this member's reads takes a part of the job that matters. In a large fleet it seldom does.
+func (s *Swarm) burdened() bool {
+	const part = 1.0 / 64
+	return s.speeds.top/float64(s.job.Peers) > part*s.sendRate()
 }
 
 // carries ranks the carriers.
@@ -47,10 +54,14 @@ const diskQueue = 6
 
 // carry takes on a piece that a neighbour entrusted, and gives it a receipt.
 func (s *Swarm) carry(l *link, i int) {
+	l.toCarry.Remove(i)
 	l.fresh.Remove(i)
 	s.send(l, &wire.Have{Runs: []wire.Run{{From: i, To: i + 1}}})
-	// A liar could call anything its own, to run up the bill between regions.
-	if !s.job.Declaration.Byzantine || s.view.Order.First(i) == l.peer {
+	switch {
+	case s.relay.routed.Has(i): // it has come back, since two members each took the other for the faster
+		s.relay.routed.Remove(i)
+		s.offerAbroad(i)
+	case !s.job.Declaration.Byzantine || s.view.Order.First(i) == l.peer: // a liar could call anything its own, to run up the bill between regions
 		s.Export(i)
 	}
 }
@@ -64,9 +75,10 @@ func (s *Swarm) noteSent(l *link, i int) {
 // tendRelay is called at each tick.
 func (s *Swarm) tendRelay(elapsed time.Duration) {
 	r, u := &s.relay, &s.uplink
-	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed.Seconds(), 1)
+	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed, step.TickEvery).Seconds()    // one long wait for a processor is no slow disk
 	s.watchDisk()
-	s.setRelay(!s.view.Follows() && (s.flow.Full() || s.flow.Narrow() || u.writing > diskQueue) && slices.ContainsFunc(s.links, s.carrier))
+	slowDisk := u.writing > diskQueue && (s.burdened() || s.job.Layout.PieceSize() > wire.LongPiece) // short pieces also queue for a processor
+	s.setRelay(!s.view.Follows() && ((s.flow.Full() || s.flow.Narrow()) && s.burdened() || slowDisk) && slices.ContainsFunc(s.links, s.carrier))
 	s.entrust()
 	strain := s.timeToSend().Seconds() / s.horizon().Seconds()
 	thin := r.on && (s.backlog() > 1 && strain > 0.6 || r.thin && strain > 0.35 || u.writing > diskQueue && !s.view.Complete() && (!u.diskBound || s.lame(s.self)))
@@ -94,7 +106,6 @@ func (s *Swarm) setRelay(on bool) {
 	for _, i := range moved {
 		r.routed.Put(i, on)
 	}
-	s.beatAll()
 	for _, l := range s.links {
 		if on && (l.offers.wide || l.offers.exporting) {
 			s.sendHave(l, moved, false)
@@ -135,7 +146,7 @@ func (s *Swarm) entrust() {
 				continue
 			}
 			s.tell(l) // a plain offer that came later would take the fresh one back
-			s.send(l, &wire.Have{Fresh: true, Runs: []wire.Run{{From: i, To: i + 1}}})
+			s.send(l, &wire.Have{Fresh: true, Carry: true, Runs: []wire.Run{{From: i, To: i + 1}}})
 			o.entrusted, o.carried = append(o.entrusted, i), s.now
 		}
 	}

@@ -42,17 +42,17 @@ type speeds struct {
 
 // A speedEnd is what one neighbour has said; see wire.Heartbeat. Rates are in bytes a second, and 0 if unknown.
 type speedEnd struct {
-	down, up     float64
-	late         float64 // see lateness
-	queue        time.Duration
-	due          time.Duration
-	full, relays bool
-	sent, came   int64 // bytes of pieces, each way
-	got          int64 // those of sent that it has said it has, at gotAt by its own clock
-	gotAt        time.Duration
-	takes        float64       // bytes a second since the time before
-	beatAt       time.Duration // when its last heartbeat came
-	told         float64       // this node's downlink, as that neighbour last heard it
+	down, up   float64
+	late       float64 // see lateness
+	queue      time.Duration
+	due        time.Duration
+	full       bool
+	sent, came int64 // bytes of pieces, each way
+	got        int64 // those of sent that it has said it has, at gotAt by its own clock
+	gotAt      time.Duration
+	takes      float64       // bytes a second since the time before
+	beatAt     time.Duration // when its last heartbeat came
+	told       float64       // this node's downlink, as that neighbour last heard it
 }
 
 // slower reports whether both rates are known, and the first is clearly the lower.
@@ -92,7 +92,7 @@ func (s *Swarm) measureSpeeds(elapsed time.Duration) {
 	slow = slow || v.uneven && s.flow.Full() && slices.ContainsFunc(s.links, func(l *link) bool {
 		return !l.remote() && !l.full && s.asks(l) && 2*l.down > own && -l.stream.lead > s.view.Pieces()/32
 	})
-	s.flow.Steer(elapsed, s.paths(), flow.Need{Uneven: v.uneven, Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
+	s.flow.Steer(elapsed, s.paths(), flow.Need{Leisure: s.leisure(), Top: v.top, Uneven: v.uneven, Fetching: !s.view.Complete(), Ranked: ranked || v.feeding, Awaited: slow || behind, Reading: behind})
 	if pace := s.flow.Pace(); pace != s.uplink.pace {
 		s.uplink.pace = pace
 		s.out.Emit(pace)
@@ -144,6 +144,9 @@ func (s *Swarm) horizon() time.Duration {
 	return max(seconds(max(left-spreadPart, left/2)*float64(s.job.Layout.Bytes()), s.speeds.top), least)
 }
 
+// leisure is how long to watch a sign of slowness before acting on it. The further off the deadline is, the less that wait costs.
+func (s *Swarm) leisure() time.Duration { return s.horizon() / 16 }
+
 // seconds is how long some bytes take at some rate, up to an hour.
 func seconds(bytes, rate float64) time.Duration {
 	return time.Duration(min(bytes/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))
@@ -156,7 +159,7 @@ func (s *Swarm) tellSpeeds(l *link, m *wire.Speeds) {
 	}
 	l.told = s.flow.Down.Best
 	m.Down, m.Up, m.Queue = int64(s.flow.Down.Best), int64(s.flow.Uplink()), int(min(s.flow.QueueIn(), time.Second).Microseconds())
-	m.Got, m.Full, m.Relays, m.Due = l.came, s.flow.Full(), s.relay.on, int(s.price().Milliseconds())
+	m.Got, m.Full, m.Due = l.came, s.flow.Full(), int(s.price().Milliseconds())
 	if m.Late = int(1000 * s.lateness()); !l.open {
 		m.Faster = s.introductions(l)
 	}
@@ -170,7 +173,7 @@ func (s *Swarm) hearSpeeds(l *link, m *wire.Speeds, clock time.Duration) bool {
 	if l.beatAt = s.now; !s.heeds(l) {
 		return true
 	}
-	l.down, l.up, l.late, l.full, l.relays = float64(m.Down), float64(m.Up), float64(m.Late)/1000, m.Full, m.Relays
+	l.down, l.up, l.late, l.full = float64(m.Down), float64(m.Up), float64(m.Late)/1000, m.Full
 	l.queue, l.due = time.Duration(m.Queue)*time.Microsecond, time.Duration(m.Due)*time.Millisecond
 	if c := &s.contacts[l.peer]; s.job.Declaration.Byzantine && (c.given == 0 || c.owed > 0 || s.muted(l)) {
 		// A liar can claim any speed, so only a neighbour that has delivered, and kept its offers, is taken to be faster than this node.
