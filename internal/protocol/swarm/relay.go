@@ -75,7 +75,7 @@ func (s *Swarm) noteSent(l *link, i int) {
 // tendRelay is called at each tick.
 func (s *Swarm) tendRelay(elapsed time.Duration) {
 	r, u := &s.relay, &s.uplink
-	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed, step.TickEvery).Seconds()    // one long wait for a processor is no slow disk
+	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed, step.TickEvery).Seconds() // one long wait for a processor is no slow disk
 	s.watchDisk()
 	slowDisk := u.writing > diskQueue && (s.burdened() || s.job.Layout.PieceSize() > wire.LongPiece) // short pieces also queue for a processor
 	s.setRelay(!s.view.Follows() && ((s.flow.Full() || s.flow.Narrow()) && s.burdened() || slowDisk) && slices.ContainsFunc(s.links, s.carrier))
