@@ -33,7 +33,28 @@ func (s *Swarm) runsDry() bool { return s.view.Follows() && !s.job.Seats && s.dr
 // zones are then supplied unevenly, so the link is asked for whatever is not to be had nearby. If the vault sets the pace, no zone leads.
 // Zones that are supplied evenly drift apart by a few percent of the data, so a smaller lead counts for nothing.
 func (s *Swarm) leadsAbroad(l *link) bool {
-	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.lead > s.view.Pieces()/16+1
+	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.novel > s.view.Pieces()/16+1
+}
+
+// compareAbroad counts, for each follower in another zone, the pieces that it offers and no follower nearby does.
+func (s *Swarm) compareAbroad() {
+	if !s.runsDry() {
+		return
+	}
+	lacking := slices.Clone(s.view.Wanted())
+	for _, l := range s.links {
+		for w := 0; w < len(lacking) && !l.remote() && !s.isMember(l.peer) && s.reliable(l); w++ {
+			lacking[w] &^= l.have[w]
+		}
+	}
+	for _, l := range s.links {
+		if l.stream.novel = 0; l.remote() && l.greeted && !s.isMember(l.peer) {
+			s.widen(l)
+			for w, word := range lacking {
+				l.stream.novel += bits.OnesCount64(word & l.have[w])
+			}
+		}
+	}
 }
 
 // Drained reports whether, where peers may lie, pieces come at half the pace for want of supply: most of the

@@ -17,7 +17,7 @@ func (s *Swarm) pick(l *link, count int) []int {
 	}
 	s.pulls.near, s.pulls.weak = s.pulls.near[:0], s.pulls.weak[:0]
 	for _, other := range s.links {
-		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin && !(l.remote() && s.lags(other)) {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin && !(l.remote() && s.lags(other)) && !(s.isMember(other.peer) && s.leadsAbroad(l)) {
 			if s.weak(other) && !s.weak(l) {
 				s.pulls.weak = append(s.pulls.weak, other.have)
 			} else {
