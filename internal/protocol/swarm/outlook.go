@@ -29,11 +29,12 @@ func (s *Swarm) measureHunger(elapsed time.Duration) {
 // runsDry reports whether this node is a follower whose zone gains pieces more slowly than it could spread them.
 func (s *Swarm) runsDry() bool { return s.view.Follows() && !s.job.Seats && s.dryness > 0.2 }
 
-// leadsAbroad reports whether this follower runs dry, and a link goes to a follower in another zone that is ahead. The two
-// zones are then supplied unevenly, so the link is asked for whatever is not to be had nearby. If the vault sets the pace, no zone leads.
-// Zones that are supplied evenly drift apart by a few percent of the data, so a smaller lead counts for nothing.
+// leadsAbroad reports whether this follower runs dry, and a link goes to a follower in another zone that can make up for that.
+// Either that zone is ahead, or it has other pieces and this follower's downlink has room for them. The link is then asked for whatever
+// no follower nearby offers. If the vault sets the pace, all zones have much the same pieces, and a few percent count for nothing.
 func (s *Swarm) leadsAbroad(l *link) bool {
-	return l.remote() && !s.isMember(l.peer) && s.runsDry() && l.stream.novel > s.view.Pieces()/16+1
+	many, room := s.view.Pieces()/16+1, s.pulls.fed < 0.8*s.speeds.top
+	return l.remote() && !s.isMember(l.peer) && s.runsDry() && (l.stream.lead > many || room && l.stream.novel > many)
 }
 
 // compareAbroad counts, for each follower in another zone, the pieces that it offers and no follower nearby does.
