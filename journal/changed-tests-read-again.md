@@ -96,4 +96,14 @@ The last test uses a folder with true change times, as the old one did. The old 
 | Change | As strict? |
 |---|---|
 | The model of `paid_once_test.go` forgives all of a damaged piece of over 12 chunks | Yes. Its rule was always that damage costs the piece around it, and 12 was wrongly taken for the longest. It forgives only chunks that were paid for or saved in that very piece |
-| The same model forgives a renamed file's chunks in a run with no manifest, until a run has saved them under the new name | Nearly. Nothing ties those bytes to the new name. But it also forgave chunks that had been paid for under the new name, so the reader asked that the rule for paid chunks apply to them |
+| The same model forgives a renamed file's chunks in a run with no manifest, until a run has saved them under the new name | Nearly. Nothing ties those bytes to the new name. But it also forgave chunks that had been paid for under the new name, and the rule for paid chunks now applies to those |
+| Costly tables run only a sample of their rows in a plain `go test`, and the search and the attacks on endorsement fewer nights | Yes, in CI, which runs those packages with `-race` or `-tags full`, and so runs every row. A plain `go test ./...` covers less |
+| The fleet tests of agents and later nights move to `fleettest/nightly` | Yes. No test function is lost, and only the rig's names change. The renaming also changed one string, which failed its tests and was put back |
+| The search explores a night's honest peers at once | Yes. It has the same states and the same checks |
+| The outside check of `cost` excuses an answer whose connection the peer resets | The judge was wrong, since the promise exempts answers that are cut. But mete also resets a healthy connection that it gives up, after reading its last answer whole. So only a reset within a second is excused, which still covers some answers that were read. In two fleets all the reset answers held 1% of the chunks |
+| The outside check lets `current` move between two named releases that a selection makes alike | Yes. That promise is about a new roster, seed, rule or seal, and each named release is a version. A new planted violation keeps the rule alive |
+| The outside check unfinished-releases-fill-memory may take 700 s, and not 240 | Yes. Running out of time never was a pass. Its releases, files, time for each sync and limit of memory are unchanged |
+
+### The manual of a45b5564
+
+The tests of a45b5564 that run its manual were run again, with that release's pages and `deploy/` files, on today's program. All of them passed. Each flag of mete that those pages name still exists.
