@@ -88,7 +88,7 @@ Only paths were changed. All twelve copies of the second release were exact, and
 | Trip | Mend |
 |---|---|
 | `status --wait` waited out its time beside a node that had rejected the release | It exits with 1 once the vault has been checked, and every node that is not current has rejected that very version. A rejection alone proves nothing, since the node may not have seen the next release yet |
-| With two of six members running, `status` gave a time left | It says that the time is unknown, and how many members are absent |
+| With two of six members running, `status` gave a time left | Its text says that the time is unknown, and how many members are absent. The page, the metrics and the JSON keep their estimate |
 | `status` said that its sums may leave out nodes, though all had answered | It says so only if a known node or a member is missing, or if the fleet has `get`s that are on no roster |
 | After a rollback, `Bill` seemed to contradict `Cost` | The line says that it counts since the version's first sync |
 | `publish --dry-run` said that it would upload 34 MB, and S3 then took 8.4 MB | It says "up to" |

@@ -28,7 +28,7 @@ type loginShell struct {
 
 func newReader(t *testing.T, names ...string) *reader {
 	t.Parallel()
-	dir, err := os.MkdirTemp("/tmp", "mete-manual") // another user may not reach TMPDIR
+	dir, err := os.MkdirTemp(onDisk("/tmp"), "mete-manual") // another user may not reach TMPDIR
 	check(t, err)
 	t.Cleanup(func() { exec.Command("sh", "-c", `chmod -R u+w "$0"; rm -rf "$0"`, dir).Run() })
 	// Another process writes these, as a program that this one had open for writing could be busy in another test's child.

@@ -432,9 +432,7 @@ func (v *View) sumUp(records []peerRecord) {
 	v.Reads.Credit, _ = medianAndMost(credits)
 	v.Reused, _ = medianAndMost(reused)
 	v.Moved, _ = medianAndMost(moved)
-	if !v.stuck() {
-		v.TypicalLeft, v.LastLeft = medianAndMost(left)
-	}
+	v.TypicalLeft, v.LastLeft = medianAndMost(left)
 }
 
 // absentMembers counts the members that do not answer. With no roster, any node that answers can take a member slot.

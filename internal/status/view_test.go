@@ -306,8 +306,8 @@ func TestTheSummaryHedgesOnlyWhenMembersAreMissing(t *testing.T) {
 		var text strings.Builder
 		v.WriteText(&text, false)
 		got := [2]bool{strings.Contains(text.String(), "sums cover only"), strings.Contains(text.String(), "unknown, because 4 members do not answer")}
-		if got != want || (v.LastLeft == 0) != want[1] {
-			t.Errorf("with %d of 6 members, %v seconds are left, and status says\n%s", present, v.LastLeft, &text)
+		if got != want || strings.Contains(text.String(), "for the last") == want[1] {
+			t.Errorf("with %d of 6 members, status says\n%s", present, &text)
 		}
 	}
 }
