@@ -163,7 +163,9 @@ func TestANightWithNoChangeReadsTheCopyOnce(t *testing.T) {
 
 // A check at the start would lapse during a long download.
 func TestKeptFilesAreReadOnceAndLast(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); disk.OS.HidesWrites(t.TempDir()) {
+		t.Skip("no file counts as untouched on tmpfs; set TMPDIR to a folder on a disk")
+	}
 	for _, rotten := range []bool{false, true} {
 		out := filepath.Join(t.TempDir(), "out")
 		r := newPassRig(t, out)

@@ -71,8 +71,9 @@ func TestEachFileHasItsTimeBeforeItIsChecked(t *testing.T) {
 		}
 		writers.Wait()
 		must(t, s.PublishAsItIs())
-		at.checkTimes(j)
-		equal(t, "files in doubt", at.reclaim(), 0)
+		if at.checkTimes(j); !at.fs.HidesWrites(filepath.Dir(at.out)) { // on tmpfs every file is in doubt
+			equal(t, "files in doubt", at.reclaim(), 0)
+		}
 	})
 }
 
