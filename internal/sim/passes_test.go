@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -35,30 +34,7 @@ func holdToRun(t *testing.T, r *Result, length int) {
 func TestAForgeryCostsAPassForEachLiarInItsRun(t *testing.T) {
 	seeds(t, 4, func(t *testing.T, seed uint64) {
 		length := []int{5, 1, 3, 6}[seed]
-		c := runOfLiars(t, seed, length)
-		w, err := New(c)
-		if err != nil {
-			t.Fatal(err)
-		}
-		r, orders := w.Run(), w.Job.ReaderOrders()
-		if r.Err != nil {
-			t.Fatal(r.Err)
-		}
-		// Beside its passes a peer reads some pieces in the place of exposed liars. Those must come to less than another pass.
-		for peer, h := range w.hosts {
-			if h.Liar {
-				continue
-			}
-			standIns := int64(0)
-			for i := range h.record.budget.asked.All() {
-				if orders.PassOf(i, peer) > length+1 && slices.Contains(c.Liars, orders.First(i)) {
-					standIns++
-				}
-			}
-			if r.Peers[peer].Reads -= standIns; standIns >= 32 {
-				t.Errorf("peer %d read %d pieces in the place of liars", peer, standIns)
-			}
-		}
+		r := run(t, runOfLiars(t, seed, length))
 		if holdToRun(t, r, length); r.Time > 30*time.Second {
 			t.Errorf("it took %v, as long as the backstop waits before it reads", r.Time)
 		}

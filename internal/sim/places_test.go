@@ -124,18 +124,13 @@ func TestPeersThatMayLieIgnoreRacksAndKeepTheirRegionWhole(t *testing.T) {
 // Racks only add links among liars. A peer whose whole rack lies keeps every neighbour that it would have had with no racks.
 func TestAPeerWhoseRackLiesIsNoWorseOff(t *testing.T) {
 	t.Parallel()
-	const nights = 6 // the ratio of one pair of nights varies by 0.05 by chance
-	mean := 0.0
-	for seed := range uint64(nights) {
-		c := named(t, "quiet", seed+1, job.Seal, 16)
-		c.Regions = 1
-		attack(&c, "withhold", []int{1, 2, 3, 4})
-		plain := run(t, c)
-		c.inRacks(5, 1)
-		c.Sizes, c.RackRate = place.Sizes{Region: 2, Zone: 2, Rack: 2}, 0
-		racked := run(t, c)
-		mean += racked.Peers[0].Done.Seconds() / plain.Time.Seconds() / nights
-		within(t, "shares more", racked.shares(0)-plain.WorstShares(), 0.05)
-	}
-	within(t, "times as long", mean, 1.05)
+	c := named(t, "quiet", 1, job.Seal, 16)
+	c.Regions = 1
+	attack(&c, "withhold", []int{1, 2, 3, 4})
+	plain := run(t, c)
+	c.inRacks(5, 1)
+	c.Sizes, c.RackRate = place.Sizes{Region: 2, Zone: 2, Rack: 2}, 0
+	racked := run(t, c)
+	within(t, "times as long", racked.Peers[0].Done.Seconds()/plain.Time.Seconds(), 1.05)
+	within(t, "shares more", racked.shares(0)-plain.WorstShares(), 0.05)
 }

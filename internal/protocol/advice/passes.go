@@ -99,6 +99,10 @@ func (a *Advisor) passIsOver(r review) bool {
 	if r.dispute { // evidence crosses the fleet behind the claims
 		quiet = 2*updateEvery + a.lag
 	}
+	// A member that has yet to sign may be about to find the forgery. It is waited for once a needless pass would use up much of the credit that is left.
+	if debtors > a.count && 2*a.Account.Spent() > a.Account.Credit() {
+		quiet = max(quiet, min(4*updateEvery, a.patience()/4))
+	}
 	return r.stands && a.now-a.eventful >= quiet
 }
 
