@@ -66,6 +66,15 @@ The seeded test of the bill had never run these. 1,998 passed with its model as 
 
 A second model read both corrections, and made the second stricter.
 
+1,000 sequences that change and rename one file far more often then passed too.
+
+Two faults that the outside checks found in the same period:
+
+| Seed | What happened | Mend |
+|---|---|---|
+| 567474055 | A peer saved its own read of a pack before the seal's page had come. One file was damaged, and the page made the peer buy all five again | The core gives the depot the sealed roots when it forgets a pack, and the files that have theirs stay |
+| Variant 842142 | A small file had been read, but lay only among the parts. The import tried hashes only on files on the disk, so a job with a wrong hash took it, failed it, and forgot the read | The import tries the hash on such bytes too, so the mistaken job never takes them |
+
 ## The cost of a fact
 
 With pieces of 2 kB, facts took a tenth of a peer's processor time. Each fact had its own copy of its file's entry, and the codec compared pointers, so it spelled the file out for every piece.

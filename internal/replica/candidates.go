@@ -241,8 +241,10 @@ func (b *fileImport) trySums(ctx context.Context) error {
 	summed := b.untriedSum()
 	key := summed.File
 	var failed []facts.Retraction
+	tried := false
 	for n, c := range b.candidates {
-		if c.failed = failed; key == nil || c.spoilt || c.info.Size != b.is.Size || b.hasSummedRoots(c, key) {
+		mayBeWhole := c.info.Size == b.is.Size || c.loose != nil && !tried // or else the job would try it, and forget its reads if the hash is wrong
+		if c.failed = failed; key == nil || c.spoilt || !mayBeWhole || b.hasSummedRoots(c, key) {
 			continue
 		}
 		whole, clean, err := b.isWhole(ctx, c)
@@ -251,6 +253,7 @@ func (b *fileImport) trySums(ctx context.Context) error {
 		} else if !whole {
 			continue
 		}
+		tried = true
 		match, proof, err := b.matches(c, key)
 		if match && proof {
 			c.summed = &summed

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/facts"
 	"mete/internal/job"
 )
 
@@ -110,4 +111,38 @@ func TestAPieceThatBeganUnprovedCostsEachChunkOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A peer has read all of a small file, but was stopped before it had written that. Its next run is given a wrong hash.
+func TestAWrongHashCostsNoReadThatWasNotWrittenYet(t *testing.T) {
+	t.Parallel()
+	c := &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
+	small := func(s *job.Spec) { s.Files[0].Size = 25 }
+	right := newJob(t, small)
+	work(t, c.out, right, func(d *depot.Depot) {
+		_, data := truth(right, 0)
+		r := d.Begin(0)
+		r.Arrived(copy(r.Data, data))
+		d.Abandon(r)
+	})
+	wrong := newJob(t, func(s *job.Spec) {
+		small(s)
+		byHashes(s)
+		s.Files[0].Checksum = s.Files[1].Checksum
+	})
+	inherit(t, c.out, wrong)
+	work(t, c.out, wrong, func(d *depot.Depot) {
+		if d.Saved(0) { // the core would hash it, and give it a second try
+			d.RetractFile(facts.HashFailed, 0)
+			d.Forget(0, 1)
+		}
+	})
+	p := depot.Policy{HashWasWrong: true}
+	_, err := takeUp(t.Context(), c.out, right, p, nil)
+	check(t, err)
+	workUnder(t, c.out, right, p, func(d *depot.Depot) {
+		if !d.Saved(0) {
+			t.Error("the right job has to buy the file again")
+		}
+	})
 }
