@@ -12,7 +12,8 @@ import (
 
 const (
 	// followReaders keep a fast disk busy, and reads that take mostQueued a slow one. More would only hold up the download.
-	followReaders, mostQueued = 6, 10 * time.Millisecond
+	// With fewer than leastReaders, even a slow disk stands idle while a read waits behind the writes.
+	followReaders, leastReaders, mostQueued = 6, 3, 10 * time.Millisecond
 	// A pass that has read all that is synced repeats this part of the copy, before it looks for more.
 	renewedParts = 256
 	// mostRenewals is how many copies' worth a pass reads again, while the download still gains, before it gives up.
@@ -65,9 +66,10 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 	}()
 	pause := longPause
 	if overlap { // The first guess is that the disk reads a little faster than the data comes.
-		f.startAt, pause = c.total/16*15, shortPause
+		f.startAt, pause = c.total/32*31, shortPause
 	}
 	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
+		f.overlookGathering()
 		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= float64(f.total) && !f.overlap() {
 			return
 		} else if f.stalled() {
@@ -154,11 +156,12 @@ func (f *follower) overlap() (ended bool) {
 	}
 }
 
-// giveWay is goesOn between two reads. It waits until the disk has less than mostQueued of this pass's reading to do.
+// giveWay is goesOn between two reads. It waits while the disk has enough of this pass's reading to do.
 func (f *follower) giveWay() bool {
 	for {
 		f.mu.Lock()
-		full := f.speed.readers > 0 && (f.looking > 0 || f.speed.bytes == 0 || f.speed.timeFor(int64(f.speed.readers*f.length*f.Layout.PieceSize())) > mostQueued)
+		readers, queued := f.speed.readers, f.speed.timeFor(int64(f.speed.readers*f.length*f.Layout.PieceSize()))
+		full := readers > 0 && (f.looking > 0 || f.speed.bytes == 0) || readers >= leastReaders && queued > mostQueued
 		f.mu.Unlock()
 		if !full {
 			return f.goesOn(0)
@@ -216,9 +219,8 @@ func (f *follower) pays(a *attempt) bool {
 	} else if busy >= 2*longestBurst {
 		f.pace = speed{busy: now.busy - a.burst.busy, bytes: now.bytes - a.burst.bytes}
 	}
-	if a.renewed == 0 && f.gathering() {
-		f.older.at = f.History.clock.now()
-		f.newer = f.older
+	if a.renewed == 0 { // or else the pass has nothing new to read meanwhile
+		f.overlookGathering()
 	}
 	if remaining < a.least {
 		a.least, a.renewedThen = remaining, a.renewed
@@ -236,10 +238,12 @@ func (f *follower) pays(a *attempt) bool {
 	return false
 }
 
-// gathering reports whether the download has yet to get under way. A fleet takes seconds to link up and to spread the seal's table.
-// The disk has nothing else to do meanwhile, so a pass that has new bytes to read leaves that time out of the download's speed.
-func (f *follower) gathering() bool {
-	return f.first.remaining-f.latest.remaining < f.total/256 && f.History.clock.now()-f.first.at < longStall
+// overlookGathering leaves the time before the download gets under way out of its speed. A fleet takes seconds to link up and to
+// spread the seal's table, which says nothing of the speed to come, and the disk has nothing else to do meanwhile.
+func (f *follower) overlookGathering() {
+	if now := f.History.clock.now(); f.first.remaining-f.ask() < f.total/256 && now-f.first.at < longStall {
+		f.older.at, f.newer.at = now, now
+	}
 }
 
 // ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download. It is zero before the first pass.
