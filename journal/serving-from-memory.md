@@ -43,6 +43,41 @@ The price is memory: behind such a disk a peer of four peaks at 190 to 230 MiB, 
 **Tried and taken back.** Behind a slow disk a sync logs copies of vault reads that are still waiting, up to a quarter of a lone peer's data. Deferring that log whenever a read waits for the disk,
 and starting no request while eight do, changed nothing that could be measured. Some of the runs above had them.
 
+## Large fleets with mixed disks
+
+On [144 machines](where-the-time-goes.md) about 70% of the pieces that were served came from the disk, because only a node with a busy disk of its own asked for warm ones.
+A throttled disk that the read-back has filled makes each other read wait for its next refill, and a link's writer waits with it. So the fast nodes' downloads fell from 77 to 57 MB/s
+once their neighbours began to read back. The slow disks read 1.3 copies, though their floor allows for one.
+
+[A patch](performance/disk-model.patch) to 3e0a9b42 gives the simulator such disks, with 150 slots and a read-back, and has the switches that were tried. It matched the real run class by class, at 1.23 floors where the machines took 1.34.
+These rows are single runs of 72 nodes and 1.5 GB, in floors at the median and at worst. The last column counts the copies that crossed between three regions.
+
+| Rule | All | Fast | Slow disk | Crossed |
+|---|--:|--:|--:|--:|
+| As it was | 1.25, 1.63 | 1.25, 1.46 | 1.49, 1.63 | 2.45 |
+| As it was, but a piece is read as soon as it is asked for | 1.20, 1.61 | 1.18, 1.61 | 1.46, 1.58 | 2.52 |
+| All ask for warm pieces first, the oldest of those first | 1.24, 1.33 | 1.28, 1.30 | 1.28, 1.33 | 3.45 |
+| The newest first | 1.21, 1.34 | 1.21, 1.24 | 1.30, 1.34 | 3.54 |
+| Fresh pieces first, and then the rarest of the warm | 1.15, 1.46 | 1.15, 1.30 | 1.36, 1.46 | 2.70 |
+| That, and a late disk is asked for nothing cold | 1.16, 1.36 | 1.14, 1.21 | 1.30, 1.36 | 2.69 |
+| That, and it no longer calls itself thin, so its memory is used | 1.14, 1.20 | 1.15, 1.19 | 1.18, 1.20 | 2.67 |
+| **As shipped** | 1.13, 1.16 | 1.13, 1.15 | 1.15, 1.16 | 2.91 |
+
+The shipped rule takes the newest warm piece, and takes warm pieces before fresh ones from a busy disk. A disk counts as busy while over six writes wait for it, and until its read-back ends, so the core needs no word from the checker.
+At full size, with 144 nodes and 3 GB, the model went from 1.26 and 1.56 floors to 1.09 and 1.17, and from 3.27 copies between regions to 3.32.
+
+**What failed.** Where every disk is slow, leaving busy disks out of the count of a piece's holders made every piece look fresh, and took 1.60 floors in place of 1.28. The shipped rule takes 1.24 there.
+Never asking a busy disk for a cold piece would stall such a fleet, so it is spared only while another neighbour has something cheaper.
+
+On one machine with 32 cores, three runs each showed no change beyond the noise. They include the changes to the read-back in [the fourth question](where-the-time-goes.md#the-fourth-question).
+
+| Seconds | Before | After |
+|---|--:|--:|
+| `line-rate` | 3.76, 4.38, 4.60 | 3.70, 3.70, 4.31 |
+| `line-rate-dozen` | 8.58, 8.75, 8.90 | 8.62, 8.68, 9.27 |
+| Nine agents on disks of 125 MB/s, a first copy of 500 MB | 9.07, 9.13, 9.62 | 9.22, 9.29, 9.31 |
+| The same with 1% overwritten | 4.49, 4.53, 4.57 | 4.48, 4.50, 4.53 |
+
 ## Not done
 The relay begins to read back after half a second, and mete when half of the data has come. An earlier start would use the disk's idle time, but would leave the oldest check older at `done`.
 

@@ -175,3 +175,21 @@ of the faulty night, computed or were denied their processors for 43 to 75% of i
 A model of these disks in the simulator says that nodes gain a sixth if they ask first for what their neighbours have in memory. Do the real slots keep a piece for long enough,
 and does the gain survive real throttles and processors? Does a read-back that goes on while the fleet gathers shorten a changed night? One machine has too few cores and disks
 for these rates, so 48 machines of the same classes play nights of 3 GB, with and without each change.
+
+The starting point is fc9b8afc, and the pieces have 640 kB. Each row is one first night, and all 336 copies were exact. Cells give the floors at the median and at worst.
+The fleet asks for the pointer every two seconds on average, so noticing is a matter of chance, and each second of it is 0.03 of a fast node's floor.
+
+| | Noticed, s | All | Fast | Slow disk | Copies read by fast nodes, and by slow disks |
+|---|--:|--:|--:|--:|--:|
+| No change | 2.5 | 1.46, 1.72 | 1.48, 1.72 | 1.60, 1.63 | 2.35, 1.36 |
+| [Warm pieces first](serving-from-memory.md#large-fleets-with-mixed-disks) | 3.4 | 1.34, 1.47 | 1.35, 1.39 | 1.43, 1.47 | 1.82, 1.07 |
+| **And the read-back starts after 1/32 of the data, with three reads at a time** | 0.7 | 1.25, 1.42 | 1.27, 1.42 | 1.24, 1.26 | 1.73, 1.08 |
+| That, and [a piece is read as soon as it is asked for](performance/read-ahead.patch) | 1.2 | 1.26, 1.74 | 1.25, 1.46 | 1.23, 1.29 | 1.60, 1.09 |
+| Six reads at a time, and no requests while ten writes wait | 0.8 | 1.25, 1.75 | 1.31, 1.48 | 1.20, 1.30 | 1.71, 1.12 |
+| Six reads, reading when asked, and 48 MiB taken for warm in place of 24 | 0.9 | 1.25, 1.78 | 1.26, 1.43 | 1.25, 1.32 | 1.77, 1.14 |
+
+The row in bold was shipped. The last three rows gained nothing that one run can show. Their worst node is the same machine each time, whose host withheld its processors.
+
+- **The model missed one thing.** Once the slow disks stopped serving, they read only 40 of their 52 MB/s. The read-back made one read at a time, and that read waited behind the writes. Before, the reads for neighbours had filled the gaps.
+- **A changed night left its disk idle for one to three seconds.** Nothing arrives until the seal's table has been read and has crossed the fleet. The read-back took that wait for a slow download, gave up, and began again afterwards.
+  It now leaves the wait out of the download's speed. The fast nodes took 1.22 floors, of which 0.18 was noticing, and read 1.02 copies. On the 144 machines they had taken 1.41 and read 1.09.
