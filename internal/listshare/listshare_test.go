@@ -306,6 +306,35 @@ func TestAMirrorWhoseMarkerHasOvertakenItsDataMisleadsOnlyItsOwnReaders(t *testi
 	}
 }
 
+// Both nodes are answered by one address, but the lister's requests reach a mirror that is behind.
+func TestAListingIsTakenOnlyUnderANewMarkerThatBothNodesSee(t *testing.T) {
+	const seen, next, latest = `"seen"`, `"next"`, `"latest"`
+	for name, c := range map[string]struct{ marker, listers, askers string }{
+		"no marker":         {"", seen, seen},
+		"the last marker":   {"00/f", seen, seen},
+		"different markers": {"00/f", next, latest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, 1, func(t *testing.T, members []*member) {
+				var lister, asker *member
+				for _, m := range members {
+					m.fleet.marker, m.view.server = c.marker, "192.0.2.1"
+					m.view.files.Store(treeOf(seen))
+					if above, _ := m.fleet.listers(t.Context(), m.offerFor(t.Context(), m.fleet).key); len(above) == 0 { // each marker has its own order
+						lister = m
+					} else {
+						asker = m
+					}
+					m.lists(t, time.Minute)
+				}
+				lister.view.files.Store(treeOf(c.listers))
+				asker.view.files.Store(treeOf(c.askers, "new data"))
+				asker.lists(t, time.Minute)
+			})
+		})
+	}
+}
+
 func TestAListingBeginsAfterTheQuestion(t *testing.T) {
 	run(t, 2, 1, func(t *testing.T, members []*member) {
 		var earlier sync.WaitGroup
