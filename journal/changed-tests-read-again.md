@@ -103,6 +103,14 @@ The last test uses a folder with true change times, as the old one did. The old 
 | The outside check of `cost` excuses an answer whose connection the peer resets | The judge was wrong, since the promise exempts answers that are cut. But mete also resets a healthy connection that it gives up, after reading its last answer whole. So only a reset within a second is excused, which still covers some answers that were read. In two fleets all the reset answers held 1% of the chunks |
 | The outside check lets `current` move between two named releases that a selection makes alike | Yes. That promise is about a new roster, seed, rule or seal, and each named release is a version. A new planted violation keeps the rule alive |
 | The outside check unfinished-releases-fill-memory may take 700 s, and not 240 | Yes. Running out of time never was a pass. Its releases, files, time for each sync and limit of memory are unchanged |
+| `TestAForgeryCostsAPassForEachLiarInItsRun` allowed up to 31 more reads, and `TestAPeerWhoseRackLiesIsNoWorseOff` bounded the mean of six nights | **No.** Both were changed after they had failed, and both were refused. They are back as they were, and the scheduler was mended |
+| `TestNoBadBlockInAFinishedCopysStateCostsAVaultRead` and `TestFlippedBitsFromRealS3Servers` run in part, or not at all, in a plain `go test` | Yes, in CI, as above |
+| `TestATwinsLinkDoesNotKeepTheOlderVersionsTime` no longer writes the twin's first file itself | Stricter. It now demands that the twin has that file |
+
+### Where `/tmp` is in memory
+
+With `/tmp` on tmpfs, 17 tests of `cmd/mete` had failed when the run was stopped, and others were waiting, because mete refuses a plain folder there as a vault. Those tests now move to `/var/tmp` on such a machine.
+`TestKeptFilesAreReadOnceAndLast` now skips on tmpfs, and `TestEachFileHasItsTimeBeforeItIsChecked` leaves out its last assertion there. Both expect an untouched file to be known by its times, which mete never assumes on tmpfs. On a disk they assert what they did.
 
 ### The manual of a45b5564
 
