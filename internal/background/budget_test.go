@@ -26,3 +26,14 @@ func TestThePoolRefusesOnlyBuffersThatCanBeDoneWithout(t *testing.T) {
 		t.Errorf("%d bytes are still counted", buffered.Load())
 	}
 }
+
+func TestLargeBuffersKeepTheLimitShortOfThePromise(t *testing.T) {
+	const mib = 1 << 20
+	defer burst.Store(burst.Swap(0))
+	for _, c := range []struct{ buffer, peak int }{{mib, 256 * mib}, {2 * mib, 246 * mib}, {8 * mib, 256*mib - peakMargin}} {
+		ExpectBuffers(c.buffer)
+		if peak := int(limitFor(160*mib, 15*mib, 0)) + uncounted; peak != c.peak {
+			t.Errorf("with buffers of %d MiB, the limit allows a peak of %d MiB, not %d", c.buffer/mib, peak/mib, c.peak/mib)
+		}
+	}
+}

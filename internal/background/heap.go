@@ -25,6 +25,17 @@ var mostFiles atomic.Int64
 // ExpectFiles says that the process is to hold a list of so many files. With more than a step can hold, it does not strain to stay within that.
 func ExpectFiles(files int) { mostFiles.Store(max(mostFiles.Load(), int64(files))) }
 
+var burst atomic.Int64
+
+// ExpectBuffers says that the process is to allocate buffers of some size. The runtime's limit is soft, and a few large
+// buffers that are made during one collection would pass it, so it is set lower by that much.
+func ExpectBuffers(size int) {
+	const few, large = 5, 1 << 20
+	if size > large {
+		burst.Store(max(burst.Load(), int64(min(few*size, peakMargin))))
+	}
+}
+
 // limitFor returns the runtime's memory limit for a live heap. Garbage gets from a sixteenth to a third as much again, or beside a long list of
 // files up to as much again, and within that range only what is left of the step.
 // The collector's work so grows no faster than the job. Under a fixed limit it never rested.
@@ -36,7 +47,7 @@ func limitFor(live, overhead, files uint64) uint64 {
 	} else if files > 0 { // past the promised steps, the room for garbage grows gradually
 		return min(roomy, tight+(live-promised*step)/2)
 	}
-	room := uint64(max(int64(stepsFor(live, files)*step-uncounted)-mapped.Load(), 0))
+	room := uint64(max(int64(stepsFor(live, files)*step-uncounted)-mapped.Load()-burst.Load(), 0))
 	return max(tight, min(max(roomy, min(leastLimit, room-min(room, peakMargin))), room))
 }
 

@@ -11,3 +11,6 @@
 **Cost.** Where reads are made twice, half as many large pieces are asked for at once.
 
 **Test.** `TestSecondReadsAndSpotChecksShareTheMemoryForReads`.
+
+**It came back, now and then.** With chunks of 5 MB, six runs peaked at 234 to 266 MiB. The runtime's limit is soft, and the buffers that were made during one collection passed it.
+Where pieces are over 1 MiB, the limit is now lower by five of them, up to 24 MiB. Four runs then peaked at 220 to 228 MiB.
