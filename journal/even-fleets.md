@@ -1,0 +1,91 @@
+# Even fleets that looked uneven
+
+## The problem
+
+The rules for [uneven fleets](speeds-and-deadlines.md) were meant to do nothing where all links are alike. But `thousand` took 190 s where a45b5564 took 125 to 140, read 1.16 copies
+and sent 42 between regions. [A profile had been flat](paying-twice.md#large-even-fleets-beside-a45b5564), and the simulator showed no loss.
+
+## Method
+
+A build counted every event, effect and message of the core, and logged the state of each rule every 2 s. The same counters went into a45b5564. Both ran with 100 to 200 peers on five
+cores, which are as crowded as 1,000 peers on 32, and then at full size. Profiles were compared function by function, with callees included.
+
+The counts showed what the profiles could not. In an even fleet of 150, a third of the peers took their uplinks for narrow, half sent five heartbeats a second on every link,
+and each exported 144 pieces where it had read 33. The simulator has no beat, and its even nights have no shortage of processors, so none of that happened there.
+
+## The causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| In an even fleet every uplink is needed in full, so many have a queue. That alone marked one as narrow, and the pace that followed kept its rate low for 15 s | 33% of 150 peers were narrow, at rates within a tenth of their downlinks | Some downlink must be clearly faster, and the queue must last for half of the rate's sample. An uplink that is only a little slower is tried again sooner |
+| A member took its neighbours' queues for its own, narrowed its windows, and then measured the rate that those allowed | One peer stayed at 210 of 460 kB/s, while it sent at 470 | A downlink is not full while the uplink carries a quarter more |
+| A heartbeat said that all of a member's fresh offers were for carriers. Its imports are fresh too, so eight neighbours exported each again | 144 exports for 33 reads | The offer itself says so |
+| A member used carriers although its reads were a thousandth of the job | | It does so only if one copy of them takes a sixty-fourth of the job, or long pieces wait for its disk |
+| A starved start read as a difference in speed. Pacing then made more wake-ups and packets, which kept the machine starved | At full size 40% of the peers paced for 30 s, and the runtime's monitor took 11% of the time in place of 4% | A long job remembers late ticks for longer, and waits a sixteenth of the time to its deadline before it moves reads or adds links |
+| Links that were added for a trailing member stayed for good, and went to whoever had had a burst | 14.1 links a peer, and 36 at one. The worst peer received 1.15 copies | They end with the need, and a member that waits for its processor adds none |
+| A plain offer that was queued first took back a fresh one. So did any plain offer after a piece was entrusted, and a piece that came back to its reader was dropped | One to five pieces stayed in their region until the end, which cost 3 s. a45b5564 has the first of these too | All three are mended |
+| The record of facts named a file for each piece, and its compaction was quadratic | 11% of a45b5564's processor time, most of it just before `done` | See [facts](facts.md) |
+| Finding each piece's first reader | 25 ms for 1,000 members | An index of the ring makes it 15 ms |
+
+Only the first, third and fourth changes were measured apart from the rest, at full size. These runs had the counters built in, and each column is one run.
+
+| `thousand` | a45b5564 | Those three | All |
+|---|--:|--:|--:|
+| Seconds | 101.9 | 119.7 | 101.7 |
+| Copies read; between regions | 1.00; 7.4 | 1.00; 9.8 | 1.00; 7.5 |
+| Core-seconds per GB | 64 | 89 | 68 |
+| The worst peer's MiB | 33 | 52 | 44 |
+| Links a peer | 12.1 | 14.1 | 12.0 |
+| Heartbeats; offers; requests sent by a peer | 1,100; 6,054; 7,288 | 2,883; 8,582; 7,773 | 1,114; 5,913; 7,360 |
+| System calls that read; that write | 31,900; 26,300 | 34,400; 29,800 | 31,700; 26,500 |
+| Allocations; their MB | 567,000; 61 | 719,000; 83 | 643,000; 72 |
+
+Memory had been written and freed before these runs, which is why a45b5564 is faster here than in the earlier entry.
+
+## Where the time goes in `thousand`
+
+The floor is 83.6 s, which is one copy with its packet headers at 4 Mbit/s. The median peer is done at 1.20 floors and the last at 1.22, so there is no tail to speak of.
+
+| Phase, by a peer's own clock | A peer's downlink is in use for | What it waits for |
+|---|--:|---|
+| Before its core starts, and after its last piece | About 7 s in all | A processor. 1,000 processes start on 32 cores, and all check their copies at once |
+| 0 to 8 s | 35 to 70% | A processor. Its ticks are 100 to 190 ms late |
+| 8 to 30 s | 70 to 88% | The same, less and less |
+| 30 s to the end | 89 to 90%, with 4% more for headers | Its link. Offers, heartbeats and TLS take most of the rest |
+
+The machine is 90% busy over the whole run. Of a peer's time, writing pieces takes 22%, the kernel's work on packets and timers about a quarter, and the core 22%.
+
+## What failed
+
+These are geometric means of simulated draws 100 to 179, for which the scheduler began at 1.187. Differences under 0.01 are noise.
+
+| Trial | Draws | Outcome |
+|---|--:|---|
+| Never serving faster neighbours first | 1.205 | That rule stays |
+| The same, with priority for first copies | 1.199 | |
+| Speeds differ only from a ratio of 1.9, not 1.4 | 1.201 | |
+| Quick heartbeats only to slow neighbours, and fewer added links | 1.198 | |
+| Judging a downlink by the uplink's best rate, not its present one | 1.194 | A link that slowed in mid-sync then cost 1.34 floors, against 1.15 |
+| As kept | 1.183 | |
+
+## Followers that lack different pieces
+
+`slow-member-of-six` took 1.39 to 1.58 floors on four seeds. One healthy member had to feed its whole region and export its reads. Its own followers lacked its imports, and the other regions
+lacked its reads. All three regions were therefore equally late, and [no zone led](followers-abroad.md). Now a follower that runs dry, and whose downlink has room, also fetches from a
+zone that has a sixteenth of the pieces that no follower nearby has. These are means of ten simulated seeds, and of five for the last column.
+
+| | One slow member of six | An underfed zone | Even zones: copies into a zone |
+|---|--:|--:|--:|
+| Only a lead counts | 1.36 | 1.57 | 1.05 |
+| A follower that trails for want of links calls again after a second, not ten | 1.36 | 1.54 | |
+| Other pieces count too | 1.25 | 1.43 | 1.19 |
+| The same, if two fifths of the links are dry | 1.34 | 1.46 | 1.15 |
+| **The same, if the downlink has a fifth to spare** | 1.27 | 1.42 | 1.08 |
+
+## Two tests that lay at their limits
+
+In the simulator's `busy` night the fleet read 1.05 copies on average over twelve seeds, where a test allows 1.06. Delegation had no part in that. Pieces came in bursts, so the end
+of the job seemed near, and silent members were suspected in haste. That haste now needs word to cross the fleet within a patience, and the mean is 1.02.
+
+After a forgery, a needless last pass sometimes took a member over a test's bound, as it does with a45b5564 on one seed in twenty. The member that found the forgery had yet to sign.
+Waiting 2 s for such members in every pass cost a fifth more time. They are now waited for once half the credit is spent, which cost at most 1 s on twenty seeds.
