@@ -68,11 +68,12 @@ A second model read both corrections, and made the second stricter.
 
 1,000 sequences that change and rename one file far more often then passed too.
 
-Two faults that the outside checks found in the same period:
+Three faults that the outside checks found in the same period:
 
 | Seed | What happened | Mend |
 |---|---|---|
 | 567474055 | A peer saved its own read of a pack before the seal's page had come. One file was damaged, and the page made the peer buy all five again | The core gives the depot the sealed roots when it forgets a pack, and the files that have theirs stay |
+| 571931037 | The import assembled a whole piece from the peer's own reads and from bytes that only a hash could settle. It recorded the piece as provisional, and nothing of its chunks, so the peer's later read of it bought them all | The settled chunks of such a piece are recorded too |
 | Variant 842142 | A small file had been read, but lay only among the parts. The import tried hashes only on files on the disk, so a job with a wrong hash took it, failed it, and forgot the read | The import tries the hash on such bytes too, so the mistaken job never takes them |
 
 ## The cost of a fact

@@ -16,6 +16,8 @@ const (
 	leastLimit = 160 << 20
 	// mete promises its memory in steps of this size, of which the runtime's limit does not count the program's own code.
 	step, uncounted = 256 << 20, 36 << 20
+	// overrun is left free in each further step of a long list, whose collection takes so long that the heap outruns its limit.
+	overrun = 20 << 20
 	// filesPerStep is a little over the number of files that one step is promised to hold.
 	filesPerStep = 560_000
 )
@@ -47,7 +49,7 @@ func limitFor(live, overhead, files uint64) uint64 {
 	} else if files > 0 { // past the promised steps, the room for garbage grows gradually
 		return min(roomy, tight+(live-promised*step)/2)
 	}
-	room := uint64(max(int64(stepsFor(live, files)*step-uncounted)-mapped.Load()-burst.Load(), 0))
+	room := uint64(max(int64(stepsFor(live, files)*step-uncounted-(promised-1)*overrun)-mapped.Load()-burst.Load(), 0))
 	return max(tight, min(max(roomy, min(leastLimit, room-min(room, peakMargin))), room))
 }
 

@@ -146,3 +146,18 @@ func TestAWrongHashCostsNoReadThatWasNotWrittenYet(t *testing.T) {
 		}
 	})
 }
+
+// A peer has read chunks 0 to 4 of a piece for an earlier job, and has all the rest from peers that it no longer trusts.
+func TestOwnReadsInAWholeProvisionalPieceAreNotBoughtAgain(t *testing.T) {
+	t.Parallel()
+	c := &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
+	two := newJob(t, func(s *job.Spec) { byHashes(s); s.Peers, s.PieceChunks = 2, 5 })
+	work(t, c.out, two, func(d *depot.Depot) { c.read(d, two, 0); write(t, d, two, 1, 2) })
+	more := newJob(t, byHashes)
+	inherit(t, c.out, more)
+	work(t, c.out, more, func(d *depot.Depot) {
+		if served := c.read(d, more, 0); !slices.Equal(served, []int64{5, 6, 7, 8, 9}) {
+			t.Errorf("it reads chunks %v, where only 5 to 9 came from another peer", served)
+		}
+	})
+}

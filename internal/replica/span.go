@@ -178,6 +178,17 @@ func (x assembly) weakest() facts.Verdict {
 	return v
 }
 
+// onlySettled returns the assembly with all its other chunks missing.
+func (x assembly) onlySettled() assembly {
+	x.chunks = slices.Clone(x.chunks)
+	for n := range x.chunks {
+		if x.chunks[n].Standing != facts.Settled {
+			x.chunks[n].Verdict = facts.Verdict{}
+		}
+	}
+	return x
+}
+
 // source returns the one candidate that has all the bytes, or nil.
 func (x assembly) source() *candidate {
 	if slices.ContainsFunc(x.chunks, func(c chunk) bool { return c.source != x.chunks[0].source }) {

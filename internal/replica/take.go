@@ -205,6 +205,12 @@ func (t *taking) take(s *span, piece int, x assembly) error {
 			return err
 		}
 	}
+	// The job may yet read a provisional piece, and must not then buy the chunks that are settled.
+	if v.Standing == facts.Provisional && len(t.job.SealPages) == 0 {
+		if err := t.keepChunks(piece, x.onlySettled()); err != nil {
+			return err
+		}
+	}
 	found := t.derive(s, x, root)
 	if v.Standing == facts.Settled && !v.Summed && facts.Proves(t.is.Checksum) { // so that the hash leads to these bytes, should the file be renamed
 		why := t.evidence(facts.Told)
