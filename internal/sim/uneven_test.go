@@ -50,6 +50,7 @@ func TestHealthyNodesStayNearTheirFloors(t *testing.T) {
 		set                func(*Config)
 	}{
 		{"three fast members among many slow ones", 20, 0, 0, 1.3, func(c *Config) { slowLinks(c, 4, 3, 20) }},
+		{"four fast members among many that are far slower", 32, 0, 0, 1.4, func(c *Config) { slowLinks(c, 8, 4, 32) }},
 		{"a thin uplink", 10, 0, 0, 1.4, func(c *Config) { c.Uplinks[0] /= 8 }},
 		{"a region that is far from the vault", 12, 0, 0, 1.3, func(c *Config) {
 			c.Regions = 3
