@@ -97,3 +97,5 @@ Only paths were changed. All twelve copies of the second release were exact, and
 
 Ten of 1,272 sentences were drawn with the seed 70. The reader explained eight, and was right about those. It could not say what "36 tries at one version" were tries of, on the page about `stage`, which is rewritten.
 Nor could it explain a sentence of the known issues, about members that "must have seen the follower exit", without its paragraph.
+
+All the tasks were done again at e43d518c, with mete installed from a `file://` URL. Each succeeded, and the wait beside a rejected release ended after 4 s of the 20 that it was allowed.
