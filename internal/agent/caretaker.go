@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"mete/internal/backoff"
+	"mete/internal/disk"
 )
 
 // lookAfterCurrent does for the version in use what a job does once it is done: it puts back the link, and has the hook
@@ -53,10 +54,12 @@ func (a *agent) worksOn(v version) bool {
 func (a *agent) mayShow(ctx context.Context, v version) bool {
 	if v == a.damaged || a.worksOn(v) || gone(a.versions.path(v)) {
 		return false
-	} else if !a.versions.intact(ctx, v) {
+	}
+	intact, _, err := a.versions.inspect(ctx, v)
+	if !intact && !disk.Starved(err) {
 		a.damaged = v
 	}
-	return v != a.damaged
+	return intact
 }
 
 // putBack points Current at a version, unless a job has made the link meanwhile.

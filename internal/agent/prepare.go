@@ -154,8 +154,11 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 		return cmp.Or(said, "it printed nothing") + " (" + failure.Error() + ")", nil
 	case failure != nil: // it could not be started
 		return "", failure
-	case !t.versions.intact(ctx, v):
-		return "the command has changed or removed a file of the release", ctx.Err()
+	}
+	if intact, _, err := t.versions.inspect(ctx, v); err != nil {
+		return "", fmt.Errorf("cannot check the version after --prepare: %w", err)
+	} else if !intact {
+		return "the command has changed or removed a file of the release", nil
 	}
 	return "", nil
 }

@@ -31,6 +31,11 @@ func Damaged(err error) bool {
 // Full reports whether an error is for lack of room.
 func Full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// Starved reports whether a call failed for want of descriptors or memory, and so has shown nothing about the disk.
+func Starved(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // Fatal marks an error after which the caller can't know what is durable.
 func Fatal(err error) error {
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"mete/internal/depot"
@@ -89,5 +90,26 @@ func TestVerifyComparesTheDigest(t *testing.T) {
 	hashedAs(t, out)
 	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) != 1 || filepath.Base(flaws[0].Path) != "a" {
 		t.Errorf("got %v, and the flaws %v", err, flaws)
+	}
+}
+
+// The limit on descriptors is the whole process's, so this test does not run in parallel.
+func TestVerifyBlamesNoCopyForItsOwnLackOfDescriptors(t *testing.T) {
+	r := open(t, save(t, newJob(t, nil), 21, true))
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	starved, passed := 0, false
+	for limit := (syscall.Rlimit{Max: usual.Max}); !passed; limit.Cur++ {
+		check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+		flaws, _, err := r.Verify(t.Context())
+		check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+		if passed = err == nil; len(flaws) > 0 || !passed && !disk.Starved(err) {
+			t.Fatalf("with %d descriptors it gave %v, and the flaws %v", limit.Cur, err, flaws)
+		} else if !passed {
+			starved++
+		}
+	}
+	if starved == 0 {
+		t.Error("it never ran out of descriptors")
 	}
 }

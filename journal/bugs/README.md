@@ -32,6 +32,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [unsummed-flip-spreads](unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (see assumption A1)
 - [twin-datasets-mix](twin-datasets-mix.md): two datasets with equal paths, sizes and ETags mixed their bytes
 - [damaged-standby-is-shown](damaged-standby-is-shown.md): an agent switched to a standby that shared a damaged file
+- [starved-check-rejects-release](starved-check-rejects-release.md): An agent that ran out of descriptors rejected a sound release
 - [other-host-keeps-old-copy](other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
 - [index-file-empties-folder](index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
 - [empty-head-empties-copy](empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
