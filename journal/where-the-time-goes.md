@@ -193,3 +193,7 @@ The row in bold was shipped. The last three rows gained nothing that one run can
 - **The model missed one thing.** Once the slow disks stopped serving, they read only 40 of their 52 MB/s. The read-back made one read at a time, and that read waited behind the writes. Before, the reads for neighbours had filled the gaps.
 - **A changed night left its disk idle for one to three seconds.** Nothing arrives until the seal's table has been read and has crossed the fleet. The read-back took that wait for a slow download, gave up, and began again afterwards.
   It now leaves the wait out of the download's speed. The fast nodes took 1.22 floors, of which 0.18 was noticing, and read 1.02 copies. On the 144 machines they had taken 1.41 and read 1.09.
+
+## The fifth question
+
+What do the same 144 machines take with the final code, on a first night, a changed night, a rollback and a night of faults? In regions of 16 a fast node has few equals, and imports an eighth of the data, so the 48 machines cannot tell.
