@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The third table](#the-third-table) is the latest, and ends with what stands in the way.
+
 ## The question
 
 No large fleet has run with real piece sizes, a disk for each node, and uneven links. One machine cannot hold such a fleet: 192 copies of 3 GB are 576 GB,
@@ -159,7 +161,7 @@ It also serves from the page cache, which holds all of 3 GB but would not hold 4
 **Why the last were last.** By the clock they are the slower machines. In floors, the worst of the first night is a fast node whose uplink was full for half of the night. The next two, and the worst
 of the faulty night, computed or were denied their processors for 43 to 75% of it. On the first changed night one slow disk took 86 s, most likely because its twin was not ready.
 
-## What stands in the way
+## What stood in the way then
 
 - **The uplinks have no slack.** Each node can send only what it receives, so the fleet meets its floors only if every uplink is full from the first second. The floor allows nothing for a start,
   and full rate came after about 4 s in the first run, which is 0.12 of a fast node's floor. At 40 GB it would be 0.01.
@@ -197,3 +199,50 @@ The row in bold was shipped. The last three rows gained nothing that one run can
 ## The fifth question
 
 What do the same 144 machines take with the final code, on a first night, a changed night, a rollback and a night of faults? In regions of 16 a fast node has few equals, and imports an eighth of the data, so the 48 machines cannot tell.
+
+## The third table
+
+**This is 144 nodes and 3 GB,** with the classes, delays and faults of the second table, on other machines of the same kind and with new data (`--seed 7`). mete is e43d518c.
+Each night ran once, and **all 720 copies were exact.** The rivals were not run again. Cells with three times give the seconds until half, 90% and all of the healthy nodes had finished.
+
+| | First night | 1% changed | 1% changed again | Rollback | First night with faults |
+|---|--:|--:|--:|--:|--:|
+| **The limit** | 48, 57, 96 | 23, 57, 57 | 23, 57, 57 | 23, 57, 57 | 53, 96, 96 |
+| Noticing | 1.2, 1.4, 1.8 | 1.1, 1.3, 1.4 | 1.0, 1.1, 1.4 | 0.9, 1.3, 2.0 | 0.8, 1.1, 1.3 |
+| Resolving | 1.3, 1.6, 2.6 | 1.3, 1.5, 1.8 | 1.1, 1.4, 1.8 | 24, 58, 59 | 1.1, 1.3, 1.4 |
+| Vault reads | 8.1, 10, 15 | 1.5, 4.2, 4.6 | 1.4, 4.9, 5.6 | None | 23, 24, 37 |
+| Exchange | 58, 68, 116 | 7.5, 8.5, 10 | 7.7, 9.0, 50 | None | 62, 109, 116 |
+| Read-back | 59, 69, 118 | 24, 60, 60 | 24, 59, 85 | 24, 58, 59 | 65, 109, 116 |
+| **Switch** | 59, 69, 118 | 24, 60, 60 | 24, 59, 85 | 24, 58, 59 | 65, 109, 116 |
+| Floors: median, slowest 1%, worst | 1.24, **1.74, 1.77** | 1.08, 1.18, 1.22 | 1.07, 1.21, **1.49** | 1.06, 1.17, **1.32** | 1.25, **1.66, 1.66** |
+| The goal, which bold figures miss | 1.25 | 1.25 | 1.25 | 1.25 | 1.5 |
+| The same floors in the second table | 1.34, 1.85, 1.88 | 1.22, 1.50, 1.51 | 1.12, 1.27, 1.31 | 1.04, 1.12, 1.15 | 1.41, 2.09, 2.09 |
+| Copies of the new data billed | 1.002 | 1.008 | 1.011 | 0 | 1.08 |
+| Other chunks billed, for seals and pointers | 1,949 | 1,075 | 1,059 | 1,213 | 1,763 |
+| A piece from a peer, ms: typical, slowest 1% | 130, 620 | 310, 2,100 | 370, 1,800 | | 130, 740 |
+| A piece from the vault, with its wait in the queue | 880, 4,200 | 220, 740 | 260, 620 | | 620, 3,500 |
+| Storing a piece | 3.4, 310 | 2.9, 310 | 12, 310 | | 3.4, 310 |
+| Up to the 90% mark: on disk | 37% | 94% | 95% | 95% | 41% |
+| … sending | 26% | 0% | 0% | 0% | 23% |
+| … receiving | 25% | 0% | 0% | 0% | 25% |
+| … computing, with the tunnels | 3% | 1% | 1% | 1% | 3% |
+| … waiting for a neighbour's answer | 4% | 0% | 0% | 0% | 4% |
+| … waiting for anyone to offer a piece | 2% | 0% | 0% | 0% | 2% |
+| … waiting for word of the release | 2% | 3% | 3% | 3% | 1% |
+
+On the first night the medians were 1.27 for the fast nodes, 1.22 for the medium ones, 1.25 for the slower ones, 1.15 for the slow disks and 1.17 for the thin links. 68 of the 144 nodes took over 1.25.
+The fast nodes read 1.45 copies from their disks and the slow disks 1.06, where they had read 2.04 and 1.29. The nodes that lost power took 2.24 floors, of which the outage is 0.9, and those that were slowed took 2.6.
+
+**Why the last were last.** By the clock they are the slower machines, as before. In floors, the two worst of the first night are fast nodes from which the hosts withheld 70 and 58 of about 120 core-seconds.
+The third took 1.54 floors with its processors free, and waited for answers for 13% of the night; we did not find out why. The worst of the faulty night computed or was denied its processors for 64% of it.
+On the second changed night one slow disk wrote 0.9 GB, which is the largest file. Its host had withheld its processors between the nights, so its twin was only half made. The worst of the rollback noticed last, and computed or was denied its processors for a fifth of the night.
+
+### What stands in the way
+
+- **The processors of these machines decide the worst node.** A fast node has 69 core-seconds within its floor. mete takes 16, the tunnels and the rest 30, and the hosts withheld 10 on average and up to 70.
+  Even with a mete that cost nothing, a node that is left with less than one core could barely carry its tunnels.
+- **The start takes 3.5 s, which is 0.10 of a fast node's floor.** Noticing takes 1.2 s. The rest goes on linking up, on reading the seal's table once and spreading it across three regions, and on the first reads. At 40 GB it would be 0.01.
+- **The uplinks have no slack.** The fast nodes receive 77 to 79 of their 87.5 MB/s and send as much, which is another 0.12. The slow disks send only 0.68 copies. Holding back their requests while ten writes wait raised that from 0.55 to 0.80 on 48 machines, but no gain in time showed.
+- **The last pieces are cold.** They come from disks that the read-back has filled, which costs the fast nodes most of the remaining 0.05. Reading each piece as soon as it is asked for gained nothing that one run could show.
+- **A changed night bills 1.36 to 1.37 copies of the change, for a goal of 1.25.** The data is 1.01 of that. Each node also reads the pointer and the seal's list of 1,060 files, which is about seven chunks however little has changed.
+  Peers cannot pass that list on, since a node needs it to name the job that it would join. The goal holds from about 30 changed chunks for each node, and these nights had 21.
