@@ -1,6 +1,6 @@
 # Later nights: the rig, the rivals, real formats and 40 GB
 
-Every node has a disk of 125 MB/s and 3,000 operations a second, with a cold cache. The outside rig's target is 1.2 floors and a second. Every copy of mete's was exact.
+Every node has a disk of 125 MB/s and 3,000 operations a second, with a cold cache. The outside rig's target is 1.2 floors and a second. Every copy of mete's was exact. [Later runs](nights-on-a-quiet-machine.md) had a quiet machine.
 
 ## The default contract
 

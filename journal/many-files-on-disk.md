@@ -38,7 +38,7 @@ A file does not get its mode as it is made. Its access comes from the file that 
 mete takes `syncfs` unless the disk's backlog exceeds 256 KiB for each sync that it would save. That figure is a guess, and was not tuned.
 
 The first try read the backlog from `/proc/meminfo`. With heavy writes on another disk it then synced 10,000 files one by one, for 0.85
-processor s. ext4 gives a figure for one disk, so that is used. On XFS and btrfs another disk's backlog still has this effect.
+processor s. ext4 gives a figure for one disk, so that is used. On btrfs another disk's backlog still has this effect, and [XFS now has a bound of its own](nights-on-a-quiet-machine.md).
 
 ## Times
 

@@ -1,7 +1,7 @@
 # A later night of many small files
 
 **The problem.** With 1% of 100,000 files changed, an agent under a seal took 32 s and wrote 410 MB, on a disk of 125 MB/s and 3,000 operations a second.
-Reading the copy back takes 6 s, and the change is 8 MB. The targets are 10.75 s and 47 MB, or 3.7 s under `--fresh`. **They are still missed.**
+Reading the copy back takes 6 s, and the change is 8 MB. The targets are 10.75 s and 47 MB, or 3.7 s under `--fresh`. **They are still missed,** and [later work](nights-on-a-quiet-machine.md) has newer figures.
 
 The figures in the first table are single runs of seed 8101, with three agents on four cores of a busy machine. A sampler noted the stack, the processor time and
 the disk's counters of one agent twelve times a second. Trust the megabytes and operations before the seconds.

@@ -161,7 +161,7 @@ func (f *follower) giveWay() bool {
 	for {
 		f.mu.Lock()
 		readers, queued := f.speed.readers, f.speed.timeFor(int64(f.speed.readers*f.length*f.Layout.PieceSize()))
-		full := readers > 0 && (f.looking > 0 || f.speed.bytes == 0) || readers >= leastReaders && queued > mostQueued
+		full := readers > 0 && (f.looking > 0 || f.speed.bytes == 0) || (readers >= leastReaders || readers > 0 && f.HasOlderCopy) && queued > mostQueued
 		f.mu.Unlock()
 		if !full {
 			return f.goesOn(0)
