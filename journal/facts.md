@@ -76,6 +76,9 @@ Three faults that the outside checks found in the same period:
 | 571931037 | The import assembled a whole piece from the peer's own reads and from bytes that only a hash could settle. It recorded the piece as provisional, and nothing of its chunks, so the peer's later read of it bought them all | The settled chunks of such a piece are recorded too |
 | Variant 842142 | A small file had been read, but lay only among the parts. The import tried hashes only on files on the disk, so a job with a wrong hash took it, failed it, and forgot the read | The import tries the hash on such bytes too, so the mistaken job never takes them |
 
+On e43d518c, 1,999 of the seeds 9500000 to 9501999 passed. In 9501315 a peer completed a piece under a hash with a chunk that it had read without one, and the file was then renamed.
+No fact with the hash named that chunk, so it was bought again. A read that uses kept chunks now adds the weakest kind of fact under its hash, as the import does. The seed failed 5 runs of 6 before, and none of 12 after. 300 further seeds passed.
+
 ## The cost of a fact
 
 With pieces of 2 kB, facts took a tenth of a peer's processor time. Each fact had its own copy of its file's entry, and the codec compared pointers, so it spelled the file out for every piece.

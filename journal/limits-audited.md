@@ -88,3 +88,5 @@ So a sealed release, which is what the guide recommends, is the worst case. A pe
 
 Once the live heap passes 256 MiB, the collector may use the next step of 256, which probably explains the leap to over 400. No one table is the cause. Cutting the seal's table to short hashes, and dropping the leads once all pages have come,
 would save about 20 MiB of the 75 that are needed, so neither was built. The mend is a list of files that is not all in memory, and most packages index that array. Nothing was gained here.
+
+[Later work](many-files-memory.md#fewer-tables-by-file) brought the 415 MiB down to 289.

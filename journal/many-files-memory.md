@@ -95,22 +95,46 @@ The last fix would have made the note `last-night` of release 0790001 unreadable
 **Tests.** `TestTheOutgoingFilesAreJudgedWithoutTheOthers`, `TestReadHashesAreTheSameInAFileAsInMemory`, `TestFieldsHasAllOfAFile`
 and `TestTheLastNightOfRelease0790001IsRecalled`.
 
+## Fewer tables by file
+
+**Problem.** A sealed `get` of 500,000 files took 415 MiB on a night with changes. Its live heap was 226 MiB during the sync and 279 at the publish, and past 256 the collector's limit leapt by 100 MiB.
+The set-up is that of `bench/many-files.sh` with `MEDIAN=100` and one peer, on four shared cores. Each figure is of one run.
+
+| Change | Live MiB |
+|---|--:|
+| The core keeps the seal's entries only for packs that it lacks | 13 |
+| Digests and stamps are read back from the spool, a piece at a time | 34, at the publish |
+| A job with other files does not load the last job's list and journal | 90, before the import |
+| Receipts lie in a temporary file | 12 to 25, at the publish |
+| The import's leads go once the table has come | 9 |
+| Files with no checksum share one record in the core | 7 |
+| Maps by piece shrink as they empty, and only changed sizes are kept | 12 |
+| The import keeps no third copy of each file's root | 9, in the import |
+| Long-lived roots are not allocated among garbage of the same size | 10, of half-empty spans |
+
+Past its promised steps the limit now grows gradually. A million files get 20 MiB less room, since their peak follows the limit and had risen to 501 MiB.
+
+| Peak MiB | First sync, before | 1% changed, before | First sync | 1% changed |
+|---|--:|--:|--:|--:|
+| 500,000 files | 245 | 280 | 256 | 247 |
+| 500,000 files, sealed | 288 | 415 | 241 to 243 | 278 to 289 |
+| A million files, where "before" is a45b5564 | 488 | 499 | 478 | 486 |
+| The same, sealed | 493 | 682 | 501 | 498 |
+
+The last row was measured before the limit lost those 20 MiB.
+
+**What stands in the way.** The list of files takes 107 MiB, and 256 allows about 185 of live heap.
+A sealed `get` passes that only while it publishes, when it has the old and the new grants (19 MiB), the survey (8) and about 25 that were allocated during the collection.
+An agent serves the old job while it lists the new release, so it has two arrays: 169 MiB before any other table. No trimming brings that under 256.
+The mend is still a list that is not all in memory, and so many-files-pass-memory stays open.
+
+Moving the grants to a temporary file was rejected. A lost page of a receipt only has files set aside, but a lost page of grants could give them a wrong mode.
+
 ## The rules in detail
 
 ### Memory
 
-These are the peaks in `bench/many-files.sh`, where nginx serves paths of about 70 bytes.
-
-| Files | Command | First night | 1% changed |
-|---|---|--:|--:|
-| 500,000 | `get` | 230 to 238 MiB | 258 to 276 MiB |
-| 500,000 | `agent` | 235 MiB | 269 to 294 MiB |
-| 1,000,000 | `get` | 488 MiB | 489 MiB |
-
-A lone `get` of 500,000 files with `MEDIAN=100`, into tmpfs, took 242 MiB on the first night and 291 MiB on a night with changes.
-With a seal, 500,000 files took 270 MiB on a first night, and need well over that on a night with
-changes. A job of over a million
-pieces, or about 8 TB, may also pass 256 MiB.
+[The manual](../docs/limits.md#memory) has the current peaks. A job of over a million pieces, or about 8 TB, may also pass 256 MiB.
 
 ### One list of files
 

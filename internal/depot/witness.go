@@ -331,6 +331,12 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads [
 			root = roots[e.nth]
 		}
 		reads = append(reads, d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)...)
+		// The kept chunks' facts may have no hash. The weakest kind of fact lets that lead to them, should the file be renamed.
+		if f := d.job.Files[e.File]; e.resumed && !r.unproved && w.common.Seal == 0 && facts.Proves(f.Checksum) {
+			why := d.evidence(facts.Told, e.File, w.log.Now())
+			why.Guessed, why.Forgeable = true, true
+			_ = w.log.Add(facts.Fact{File: facts.Key(f), Off: e.Offset, Len: int64(e.Size), Hasher: d.job.HasherOf(e.File), Hash: root, Why: why}) // the next sync tells
+		}
 	}
 	if d.job.Rule == job.Direct && w.common.Seal != 0 { // which holds each read to its table
 		d.testify(r.Piece, facts.Sealed, w.log.Now(), func(nth int) dataset.Hash { return roots[nth] })

@@ -367,10 +367,11 @@ func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 // In 40002 a sealed copy is damaged, and a job with no liars then brings a hash.
 // In 7100016 a changed file is partly saved under a seal that was made without the vault, and the next such seal has another piece size.
 // In 9400116 a file is changed and then renamed, and its first version was taken for the likeliest guess.
+// In 9501315 a piece is completed under a hash with a chunk that was read without one, and its file is then renamed.
 // 7200811 and 9400461 showed errors of the model: a piece of 16 chunks is damaged, and a renamed file loses its seal before that has judged it.
 func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016, 7200811, 9400116, 9400461} {
+	for _, seed := range []int{547, 1138, 1231, 2047, 2206, 2294, 2312, 2331, 10660, 40002, 7100016, 7200811, 9400116, 9400461, 9501315} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			testsize.Sample(t, 5)
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
