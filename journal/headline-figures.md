@@ -117,3 +117,62 @@ Each row is one run of `mete-lab run` at b4e59a5a, on 32 AMD EPYC cores that ran
 | `hostile-followers-800` | 1.56, **1.71** | 0.88 | 1.01 | 63 | 56 | 69% |
 
 In the last run the processors waited 821 s for the host, which is 18% of their time. In the others they waited under 1%.
+
+At e43d518c, `bench/run.sh wide` gave 1.19 floors on the quiet night and 1.27 with churn, against 1.20 and 1.45 below.
+
+## The figures of aff88238
+
+mete is aff88238 or a commit close to it, and its floors count only links and the vault, so reuse can take less than 1. Each figure is one run, and each range covers two to five.
+
+| Case | Command | mete | 991d55c | cd9b088 | Best rival | Goal |
+|---|---|--:|--:|--:|--:|--:|
+| Wide: 10,000 nodes ¹ | `wide` | 1.20 | – | – | – | 1.25 |
+| … a third late and a fifth lost ¹ | `wide` | 1.45 | – | – | – | 1.5 |
+| Deep: 4 GB to 4 peers at 25 Gbit/s ² | `deep` | **2.68–3.51** | 7.25–7.28 | 3.77–3.99 | libtorrent: 3.83–5.32 | 1.25 |
+| Many: a million files to 3 peers | `many` | **50.8 s** | 59 s for a tenth ³ | 19 s for a tenth ³ | `rsync -c`: 50.6 s | As `rsync -c` |
+| … 1% of them changed | `many` | 44.9 s | 113 s for a tenth ³ | 20 s for a tenth ³ | `rsync -c`: 25.1 s | |
+| 800 peers, 30% down ² | Harness | 1.16 ⁶ | 1.14 | 1.22 | libtorrent: over 2.3 ⁴ | 1.3 |
+| … with 70 to 200 ms between regions ² | `down` | 1.19 | Not run | Not run | – | 1.4 |
+| 800 peers, 300 use every attack, a seal ² ⁵ | `liars` | 1.23–1.46 | 1.67 | – | – | 1.5 |
+| … a checksum ² ⁵ | `liars` | 1.52–**2.21** | 4.32 | – | – | 2 |
+| … no hash ² ⁵ | `liars` | 1.86–**3.15** | 2.87 | – | – | 2 |
+| The night after: 60 peers, 1% of 240 MB new ² | `after` | 0.11 | 0.15 | 1.15 | rsync: 0.04 | 0.15 |
+
+1. Simulated, with free disks and hashing for followers. A dash means that the program cannot run
+   the case: the older builds have no followers, and the simulator and the lab's attacks speak only
+   mete's protocol.
+2. Scaled down. The deep case stands for 3 TB. The fleets of 800 move 20 to 40 MB at 3 or 4 Mbit/s.
+3. For only 100,000 files, on 16 shared cores. bd063c0d takes 4.6 to 5.4 s for either night on 32 idle ones.
+4. libtorrent was given the piece hashes, and filled the processors. With 30% down, no peer had
+   finished when an earlier trial was stopped.
+5. The fastest runs had the machine to themselves. In the slowest the host withheld 26 to 38% of the
+   processors. 991d55c's figures were recorded just before that release, with its own lab.
+6. Two runs that were short of processor time took 1.49 and 1.52.
+
+Each command is a case of one script, which also runs the rival:
+
+    sudo bench/run.sh deep                    # with no case, all of them
+    sudo COMMIT=991d55c bench/run.sh deep
+
+The disks were in memory. `wide`, `down`, one run of `liars` and cd9b088's `after` used Intel Xeon cores that other work
+shared.
+[The journal](headline-figures.md) has the results of all 40 of the harness's scenarios.
+
+### Their misses
+
+- **Deep takes over twice its floor.** One machine cannot fill four such links. Even a bare relay,
+  which only encrypts, hashes, syncs and reads back, takes 2.3 to 3 floors in the harness, and mete
+  takes 1.05 to 1.24 times as long, and once took 1.5, for a goal of 1.1. No fleet has run on 3 TB.
+- **mete is not twice as fast as the best rival** in any row above. It is level with `rsync -c` on a
+  million files, and takes four times the processor time, with 489 MiB for a peer. rsync is faster
+  when little has changed. It needs a daemon at the source, which sends each peer its own copy.
+- **Under every attack, 300 liars with no hash cost the worst peer 118 shares,** against 5 to 6 with a checksum and 1.3 with a seal.
+- **1,000 peers with no faults take 1.18 to 1.22 floors** with bd063c0d, for a goal of 1.12, because on one machine the last
+  starts 6 s late.
+- **Some harness scenarios are over 3% slower than with 991d55c,** for causes not yet found. Lossy
+  links between regions take 1.08 to 1.13 floors, up from 1.05. A fleet that is killed twice takes 40
+  to 42 s, up from 37.
+
+The journal also has [small jobs](beside-the-rivals.md) and
+[trees](changed-nights.md) beside their rivals, and
+[other fast links](level-with-the-relay.md), each with its misses.
