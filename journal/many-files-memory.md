@@ -118,10 +118,11 @@ Past its promised steps the limit now grows gradually. A million files get 20 Mi
 |---|--:|--:|--:|--:|
 | 500,000 files | 245 | 280 | 256 | 247 |
 | 500,000 files, sealed | 288 | 415 | 241 to 243 | 278 to 289 |
+| The same, by an agent | 247 | 427 | 259 | 339 |
 | A million files, where "before" is a45b5564 | 488 | 499 | 478 | 486 |
-| The same, sealed | 493 | 682 | 501 | 498 |
+| A million files, sealed | 493 | 682 | 501 | 498 |
 
-The last row was measured before the limit lost those 20 MiB.
+The agent's "before" already had the changes in the first table, but still copied the list to see what a release lacked. The last row was measured before the limit lost those 20 MiB.
 
 **What stands in the way.** The list of files takes 107 MiB, and 256 allows about 185 of live heap.
 A sealed `get` passes that only while it publishes, when it has the old and the new grants (19 MiB), the survey (8) and about 25 that were allocated during the collection.
