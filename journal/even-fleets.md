@@ -89,3 +89,9 @@ of the job seemed near, and silent members were suspected in haste. That haste n
 
 After a forgery, a needless last pass sometimes took a member over a test's bound, as it does with a45b5564 on one seed in twenty. The member that found the forgery had yet to sign.
 Waiting 2 s for such members in every pass cost a fifth more time. They are now waited for once half the credit is spent, which cost at most 1 s on twenty seeds.
+
+## A planted bug that the new rule hid
+
+Once nodes fetched from other zones whatever their own lacked, "a lone member feeds its zone alone" no longer passed the limit of 1.5 floors in `TestAFewMembersFeedManyFollowers`.
+It still costs time. With one member and 30 followers in each of three zones, seeds 1 and 2 take 1.11 and 1.12 floors, and 1.25 and 1.28 with the bug. That fleet is now a further row, with a limit of 1.2.
+With six zones of one member each, the bug is slightly faster: 1.24 and 1.27 floors against 1.33 and 1.31.

@@ -234,17 +234,21 @@ func TestAboutOneCopyEntersAZoneWithNoMember(t *testing.T) {
 
 func TestAFewMembersFeedManyFollowers(t *testing.T) {
 	t.Parallel()
-	for name, shape := range map[string]struct{ members, followers, regions, zones int }{
-		"one in each zone":                {3, 45, 1, 3},
-		"three in each region":            {9, 45, 3, 1},
-		"one in each zone of two regions": {6, 90, 2, 3},
+	for name, shape := range map[string]struct {
+		members, followers, regions, zones int
+		floors                             float64
+	}{
+		"one in each zone":                {3, 45, 1, 3, 1.5},
+		"three in each region":            {9, 45, 3, 1, 1.5},
+		"one in each zone of two regions": {6, 90, 2, 3, 1.5},
+		"one in each crowded zone":        {3, 90, 1, 3, 1.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testsize.OnlyFull(t)
 			c := crowd(1, job.Crash, shape.members, shape.followers)
 			c.Places, c.Regions, c.Zones = nil, shape.regions, shape.zones
-			if r := nobodyStranded(t, c); r.SlowestFloors() > 1.5 || r.Copies() > 1.05 {
+			if r := nobodyStranded(t, c); r.SlowestFloors() > shape.floors || r.Copies() > 1.05 {
 				t.Errorf("%.2f floors and %.2f copies read: that is more than it should take", r.SlowestFloors(), r.Copies())
 			}
 		})
