@@ -48,7 +48,7 @@ Only the third was timed by itself. The others' gains are those of the phase tha
 
 ## Results
 
-Three nodes on 32 cores, in seconds. Each cell is one run on ext4, and then one on XFS. Every copy was exact. **Bold figures miss their target.**
+Three nodes on 32 cores, in seconds. Each cell is one run on ext4, and then one on XFS. Every copy in these tables was exact. **Bold figures miss their target.**
 
 ### Large files
 
@@ -66,6 +66,7 @@ This is 05b5c37b with seed 9106, and up to 20 trials at once. The host withheld 
 | A tenth renamed | **10.1; 9.4** | 0.6; 0.4 | 7.4 | 1.0 | 7.2 | |
 
 Under `--fresh` all 36 rows met their targets, with and without a seal. By default 22 of 72 missed. Five of those moved no extra bytes, and had passed before, so they are put down to the host.
+Two first nights and one of scattered pages read 190 to 430 MB too much, which was not traced.
 
 **Fourteen were nights that rewrite the file, and showed a regression.** They read 1,300 to 1,900 MB where about 1,020 are needed, and took 17 to 25 s. [To keep three reads of the last pass waiting](where-the-time-goes.md)
 had helped first copies. But a download that builds its pieces from the old file makes a few requests at a time, each of which then waited behind those three. The pass overtook it, and had to read its pieces again.
