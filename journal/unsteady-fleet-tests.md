@@ -44,3 +44,32 @@ A fixed schedule would also have hidden the bug above until some unrelated chang
 One accident was cheap to remove. A test and the processes that it starts shared their instants, since both count in round numbers from the same moment. So a test's writes raced with an agent's look, at every look.
 Some rows of `TestTheCopyIsAWholeRelease` took 1 virtual second in one run and 121 in the next. Each process now starts a nanosecond late, so its timers never tie with the test's.
 Ties between nodes remain, and so do the races that tests make on purpose, through an interceptor.
+
+## The tally after the mend
+
+Each test ran in a process of its own, with 1 to 32 processors, on a disk or in memory, on five cores that were mostly overloaded. The runs are spread over seven commits, up to e43d518c. The other packages were built at only two of those, the later being ca61facd3.
+Cheap tests got more runs, and so did those whose virtual time, bill or number of events differed between runs.
+
+| Tests | Build | Distinct tests | Runs | Cases in those runs | Failures |
+|---|---|--:|--:|--:|--:|
+| `fleettest` and `nightly` | `-tags full` | 511 | 6,172 | 13,211 | 0 |
+| `fleettest` and `nightly` | `-race` | 397 | 615 | 1,099 | 0 |
+| Other packages that use `faketime` | `-tags full` | 584 | 1,698 | 3,019 | 0 |
+| Other packages that use `faketime` | `-race` | 581 | 1,536 | 2,622 | 0 |
+
+Under `-tags full` a fleet test had from 2 to 82 runs, and 9 at the median. Under the race detector most had only one or two.
+
+| Test | Runs with `-tags full`, all rows |
+|---|--:|
+| `TestNobodyIsLeftBehind` | 23 |
+| `TestARestartedNodeOfJoinFindsThoseWhoStayForIt` | 30 |
+| `TestDigestsThatOnlyReadsShowCostOneRestartAndNoRead` | 8 |
+| `TestGroupsWithDifferentJoinAddressesBecomeOneFleet` | 39 |
+
+**What this does not show.** A test that fails once in 180 runs, as the one above did, would most likely pass so few. The row that had failed was also run 137 times alone at e43d518c, with 0 failures.
+That is too few to tell, so the evidence for the mend is the trace and the two new tests.
+
+Two other things could fail now and then, and did not.
+
+- **A planted bug that its test misses.** The 21 that a fleet test catches were each caught in at least 20 runs of 20 at e43d518c. Earlier, 55 in the packages that use fake time were each caught in 8 of 8.
+- **The time of day,** since a bubble's clock starts at the real time. The 13 fleet tests that name hours or times passed at seven starting times, on both sides of midnight and of an hour's end.
