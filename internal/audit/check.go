@@ -334,7 +334,9 @@ func (h *history) served(e Entry) {
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
 		h.run.fresh[bytes], h.run.last[bytes] = moment{e.At, h.run.reports}, e
-		d.counted++
+		if !h.run.exited || !d.needy { // a dead process's last answers may come after its disk has been replaced
+			d.counted++
+		}
 		h.run.reader = h.run.reader || e.N < h.terms.Chunks
 	}
 	if e.Text != replaced || e.N < h.terms.Steady {

@@ -178,3 +178,18 @@ func TestACountStartsAfreshOnlyWithANewJobOnAPublishedCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadProcessesLastAnswersCountOnlyOnItsOwnDisk(t *testing.T) {
+	killed := []Entry{{Kind: Signalled, Text: "kill"}, {Kind: Exited, N: -1}}
+	for _, wiped := range []bool{false, true} {
+		entries := slices.Clone(killed)
+		if wiped {
+			entries = append(entries, Entry{Kind: Damaged})
+		}
+		broken := brokenBy(terms, "launch", slices.Concat([]Entry{{Kind: Launched}}, entries, served(6),
+			[]Entry{{Kind: Launched}}, served(7), []Entry{{Kind: Counted, N: 1}})...)
+		if slices.Contains(broken, TrueCount) == wiped {
+			t.Errorf("with wiped=%t the record breaks %v", wiped, broken)
+		}
+	}
+}
