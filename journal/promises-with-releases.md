@@ -14,7 +14,7 @@ A model tester who wrote none of the code extended the outside check of the prom
 | A third mode, `--only managed`, that extends the existing fleets and their judge | Chosen. All the old rules then apply to a release from a repository, and the two old modes draw what they drew before |
 
 The vault names each read of a repository's object by the file that has those bytes, which it takes from the release's index. The list of promises gains P140 to P150.
-Five of those have a rule of their own, and the self-test catches all 113 planted violations, of which 14 are new.
+Five of those have a rule of their own, and the self-test catches all 116 planted violations, of which 17 are new.
 
 ## Second readings
 
@@ -45,10 +45,18 @@ Five of those have a rule of their own, and the self-test catches all 113 plante
 | A `get` with `--timeout 1.15s` said after 5.3 s that it was stuck, and ended after 9.9 s | Seed 560460041 | Not traced. The machine's disk was saturated |
 | A peer read one chunk alone, and four seconds later read its whole piece, as it convicted a liar | Seed 561423037 | The file had been renamed, and the peer had the piece's other chunk from an earlier job as [unproved](bugs/third-host-rebuys-saved.md). `EndUnproved` then forgot all of the piece: the new read, the peer's earlier reads and its spot checks. It now forgets only the unproved chunks. `TestAPieceThatBeganUnprovedCostsEachChunkOnce` bought 20 chunks before, and buys 5 |
 | One `get` stopped as if it had had a signal, though the check sent none | Seed 556455011 | Not traced. The code has no other path to that message, and other programs shared the machine |
+| **The sound files of a pack were bought again.** A peer read a pack with one flipped bit before the seal's page for it had come, and called it saved. The page refuted it, and the peer read all five files again | Seed 567474055 | Mended in bcaefafb |
+| Each unfinished release made every later start slower, by 1.5 s of processor time with 160,000 files. Those jobs had saved nothing, and each start decoded all their lists | unfinished-releases-fill-memory, which ran out of time | Mended in 6a752475. A start now takes 10 s of processor time however many came before, and the peak stays at 185 MiB |
+| A peer had two unsaved chunks of a small file. It was run for a second with a wrong `--checksums`, which that file failed. The right command then bought both chunks again | Variant 842142 of the audit | Mended in a1f57bee |
+| **Saved chunks were bought again.** A new roster made the pieces smaller. Two duplicate files each had a part of one new piece, so the import held that piece as provisional and kept neither part | Seed 571931037 | Mended in e43d518c |
+| With chunks of 5 MB that are read twice, a peer sometimes passes 256 MiB. The runtime's limit is soft, and a burst of large buffers can outrun the collector | large-chunks-pass-memory-again, in 1 run of 6 | 05b5c37b leaves room for such a burst. The runs are below |
+| `reused_bytes` lacked one unchanged file of 495 bytes, in a pack whose other file had changed. The peer had been killed 25 ms after its start, and had lost power | Seed 571931057 | **Open.** The pack came as a delta, so nothing was read or moved again. The guess is that the resumed import passed over a pack that was stored but not synced. If so, a peer that had to read that pack would buy the file again |
+| **A hang.** An agent ran out of descriptors just as `--prepare` passed. It took the error for a changed file, rejected a sound version, and stayed on the old one | Seed 573100019 | Mended in 61a0bb83 |
+| With 24 live nodes for 36 member slots, which is the fewest allowed, the last 280 kB of a sync took three minutes. The nodes were finishing as the check gave up | Seed 572900085 | **Open,** and not traced. The recorder stalled for under 2 s in all, and the nodes said that they were asking each member in turn |
 
 ## Where the checks were wrong
 
-A second model read the first three corrections, which are to the old modes.
+A second model read the first three corrections, which are to the old modes, and the four that begin with seed 566489095. The last two, and the added pin for P32, have had no second reading.
 
 | Seed or check | Error | Correction |
 |---|---|---|
@@ -60,10 +68,16 @@ A second model read the first three corrections, which are to the old modes.
 | advised-gunzip-hook-fails and alerts-miss-stale-node | They quote pages that were rewritten | They quote the new places |
 | datasets-share-room-and-jam | It could not tell if a twin had taken some of the free room first | A twin's room counts as free |
 | `bench/holds.sh` | bash forgot the status of a job whose process ID had been used again | Each job leaves a file when it succeeds |
+| 566489095 | mete hung up on two answers that it no longer needed. The vault had put all their bytes in the socket, so the judge held them against the `cost` line, although P96 excuses cut answers | An answer is excused if its connection is reset within a second, and before another request. That also excuses a whole answer whose connection mete then gives up. Resets followed about 1% of the chunks |
+| 569684056 and 569684065, in the new mode | A new release differed from the last only outside the selection, and the judge called the switch needless. The manual says that each named release is a version | A switch between two published names is allowed |
+| unfinished-releases-fill-memory | An agent that has been overtaken now gives each sync twice `--patience` to gain, so fourteen stalled releases no longer fit in 240 s | The check waits 700 s for its verdict. Its releases, its files and its bound are the same |
+| Short runs | A rare night often never came up, so the run could not pass | After half its time the check adds a fleet that is pinned to what is missing. No seed's workload changes |
+| 573300059 | Under the direct rule and a seal, the judge wanted every chunk of the first night's version read. That version had replaced another in mid-sync, and the peer had read all 300 places in one or the other | Under a seal, the peer's reads of the versions that it worked on are added up |
+| Seed 843059 of the audit | Three chunks were served to a killed process after its disk had been wiped, and were counted against the next process | A dead process's answers count only on its own disk |
 
 ## Every run of the check of the promises
 
-The runs had two to four cores of a machine whose load was between 100 and 700.
+The runs up to df067ed2 had two to four cores, and the later ones shared six to eight with other checks. The machine's load was between 100 and 800.
 
 | Commit | Mode | From seed | Fleets | Exit | Why |
 |---|---|---|--:|--:|---|
@@ -76,6 +90,21 @@ The runs had two to four cores of a machine whose load was between 100 and 700.
 | 54746e6c | Fixed | 560630000 | 26 | 1 | The duplicate. No night had a wrong checksum |
 | 54746e6c | All | 560460000 | 71 | 1 | The wrong times, and the late exit. No night had a wrong checksum |
 | df067ed2 | Fixed, for ten minutes | 561423000 | 18 | 1 | The chunk that was read twice |
+| 3e0a9b42 | All | 566489000 | 92 | 1 | The judge's error about `cost`. No night had a wrong checksum |
+| 3e0a9b42 | Managed | 567474000 | 27 | 1 | The pack that a late page refuted |
+| 3e0a9b42 | Fixed | 568061000 | 48 | **0** | |
+| 0bc6d9d0 | Managed | 569684000 | 23 | 1 | The judge's error about named releases. The two records pass the corrected judge |
+| 353db7f6 | All, for nine minutes | 571931000 | 33 | 1 | The duplicates under a new roster, and the 495 bytes. P32 never came up |
+| e43d518c | All | 572900000 | 56 | 2 | The fleet with 24 nodes for 36 slots was still gaining. No fleet was starved of processor time |
+| e43d518c | Managed | 573100000 | 28 | 1 | The hang after `--prepare` |
+| e43d518c | Fixed | 573300000 | 53 | 1 | The judge's error about the direct rule. That record passes the corrected judge |
+| 61a0bb83 | All | 574500000 | 37 | **0** | |
+| 61a0bb83 | Managed | 574700000 | 20 | 2 | No promise broke, but rot before a release under `--fresh` never came up |
+| 61a0bb83 | Fixed | 574900000 | 20 | **0** | |
+
+A seed draws the same fleet again, but not the same timing, so a replay that passes proves little. Seeds 550887084, 555267011, 560460069, 560630092 and 561423037 passed singly on 3e0a9b42,
+the last of them before its mend. Seeds 560630092, 561423037 and 567474055 passed on b77659a6. So did 550887084 with the direct rule pinned, since that seed draws the crash rule.
+Seeds 571931037 and 573100019, and variant 842142 of the audit, passed on 61a0bb83.
 
 ## The other checks
 
@@ -95,6 +124,22 @@ The runs had two to four cores of a machine whose load was between 100 and 700.
 The patch adds the last two. `meddling` writes to, maps, swaps and rots an agent's versions and twin between nights, with rollbacks, holds, hooks and a full disk.
 It fails when rot is planted under `--fresh 24h`, as it should. The page in Chromium, the alerts, `stage --release`, the end of an age in `--keep`, `--upload-limit`,
 the figures of `--dry-run` and the README's steps on six nodes were each tried once, and worked.
+
+These are the later runs. Those on 61a0bb83 shared twelve cores with three runs of the check of the promises, and at first with the audit.
+
+| Check | Earlier | On 61a0bb83 |
+|---|---|---|
+| Part E, and pruning under `--keep 1` | All 34 hold on 3e0a9b42 | 33 hold, and datasets-share-room-and-jam could not tell under a load of 790. Classes E1 to E3 and the pruning all held when run again |
+| The controls of E1 to E3 and of the pruning | All 29 hold on 3e0a9b42 | All 29 hold |
+| Parts A to D | 161 hold on 3e0a9b42, and unfinished-releases-fill-memory could not tell. On b9674c8f it ran out of time again, and held once ported | Not run |
+| large-chunks-pass-memory-again | 241 MiB on 3e0a9b42; 239, 241, 241, 234 and **266** on 353db7f6 | 214, 222, 227, 233, 219 and 232 MiB |
+| The faults of 991d55c | All 43 hold on 3e0a9b42 | All 43 hold |
+| Fleets that change | All 17 hold on 3e0a9b42 | All 17 hold |
+| Releases | All 16 hold on 3e0a9b42 | 13 hold, and three ran out of time under a load of 790. All 16 held when run again |
+| The 97 bugs of 0790001 | 96 hold on 3e0a9b42, and quorum-reads-many-shares shows | Not run |
+| `bench/holds.sh` | Passed on 0bc6d9d0, with 66 jobs and 81 kills | Not run |
+| `cmd/audit/all.sh 842000`, with `AT_ONCE=220 PEERS=250` | **Failed** on 7470bbed, in 53 minutes. 285 fleets and 199 of 200 variants passed, and variant 842142 did not | |
+| `cmd/audit/all.sh 843000`, with `AT_ONCE=450 PEERS=200` | **Stopped** on e43d518c after 265 of its 485 fleets, for lack of time. Seed 843059 had failed by the audit's own error | Not run, so **the whole audit has not passed on this code** |
 
 ## `publish` beside rclone
 
