@@ -95,3 +95,36 @@ Waiting 2 s for such members in every pass cost a fifth more time. They are now 
 Once nodes fetched from other zones whatever their own lacked, "a lone member feeds its zone alone" no longer passed the limit of 1.5 floors in `TestAFewMembersFeedManyFollowers`.
 It still costs time. With one member and 30 followers in each of three zones, seeds 1 and 2 take 1.11 and 1.12 floors, and 1.25 and 1.28 with the bug. That fleet is now a further row, with a limit of 1.2.
 With six zones of one member each, the bug is slightly faster: 1.24 and 1.27 floors against 1.33 and 1.31.
+
+## Where it stands
+
+| On 32 cores | a45b5564 | Now |
+|---|---|---|
+| `slow-looks-dead`, at e43d518c: floors; copies read; core-seconds per GB; MiB | 1.16; 1.07; 54; 35, on another day | 1.19; 1.07; **65; 44** |
+| `zones`, shortly before that commit, both at once: seconds; core-seconds per GB; MiB | 67.8; 21.0; 23 | 68.0; 22.3; 23 |
+| `line-rate`, shortly before it: seconds, in five runs | 3.12 to 3.55, median 3.32 | **3.39 to 4.53, median 3.73** |
+
+`thousand` was run again at e43d518c, but the host withheld over a third of the processor time and the run was cut off. The figures above for it are from an earlier commit.
+`line-rate` took 3.63 to 3.72 s before any change of this entry, and its loss was not traced.
+
+Draws 9400 to 9419 ran once each at e43d518c, 5 s apart, with up to 31% of the processors withheld. They took 1.08, 1.25, 1.16, 1.16, 1.28, 1.25, 1.15, 1.21, 1.11, 1.10,
+1.22, 1.12, **2.08**, 1.21, 1.22, 1.24, **1.51**, 1.25, 1.18 and 1.14. The median of 1.21 and the worst both miss their goals, and the two slow draws were not traced.
+
+The seven scenarios for uneven fleets have no run on quiet cores at that commit. On crowded ones:
+
+| Scenario | Shortly before, on 32 cores that were 50 to 95% busy | At e43d518c, on five cores that were often full |
+|---|---|---|
+| `hundred-newcomers`, less 2 s | 1.15 to 1.23; held 3 of 3 | 1.99 to 3.06; 0 of 3 |
+| `far-from-the-vault` | 1.27 to 1.31; 3 of 3 | 2.65 to 3.20; 0 of 3 |
+| `thin-link-between-regions` | Run without its flag by mistake | 1.12 to 1.25; 3 of 3 |
+| `slow-member-of-six` | 1.43 to 1.49; 0 of 3 | 1.54 to 3.69; 0 of 3 |
+| `slow-disk-member` | 1.31 to 1.46; 0 of 3 | 1.53 to 2.19; 0 of 3 |
+| `vault-brown-out` | 1.94 to 2.03; 1 of 3 | 1.91 to 2.32; 1 of 3 |
+| `vault-long-tail` | 1.91 to 2.18; 0 of 3 | 1.13 to 1.54; 2 of 3 |
+
+So the simulator's gain on `slow-member-of-six` has not been shown on real processes.
+
+Of 9,590 new uneven nights from seed 9100000, **two ran past their time limit** with a peer unfinished: 9101081 and 9107780. Both do so without these changes too. Neither was traced.
+
+What stands in the way of less processor time and memory is mostly the record of facts. Writing it takes about 4% of a peer's time in `thousand`. Its compaction comes before `done`,
+because it also marks the facts final, and memory rises from 25 to 44 MiB after the last piece, where with a45b5564 it rises from 23 to 33.
