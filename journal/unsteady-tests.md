@@ -54,5 +54,9 @@ None of these delays failed a test. The tests of `cmd/mete` were also read throu
 | The 97 planted bugs outside the simulator, the core and the pure formats, 2 to 25 times each | All were caught every time |
 | Those of them that a fleet, the checker, the mesh or the pipeline must catch, 4 to 30 more times | One miss, as above. After the mend, its group was caught in 88 runs of 88 |
 | `go test ./...` at ca61facd | Passed, in 15.9 minutes and 41 processor minutes, at a load of 200 to 630. `fleettest` took 420 s, `cmd/mete` 352 and `fleettest/nightly` 335 |
+| `go test ./...` at 7f7c832c, straight after | **Failed** on the time limit again, at a load of 600 to 720. `fleettest` had 26 of its 358 tests left, and `fleettest/nightly` took 588 s. Nothing hung, and no test's check had failed by then |
+
+**So three passes in a row on three busy cores are not shown.** For two minutes of the last run `fleettest` ended only 12 cases, while `cmd/mete` shared its cores and other work was using the disk.
+The two causes were not told apart. A third package of fleet tests, or files in memory, would give more room. CI allows each package 90 minutes, so this limit does not affect it.
 
 Thirty runs show only that a miss is rarer than about one in ten. The planted bugs of the simulator and the core were not repeated, since a seed replays their nights.
