@@ -115,3 +115,10 @@ With `/tmp` on tmpfs, 17 tests of `cmd/mete` had failed when the run was stopped
 ### The manual of a45b5564
 
 The tests of a45b5564 that run its manual were run again, with that release's pages and `deploy/` files, on today's program. All of them passed. Each flag of mete that those pages name still exists.
+
+## Read by a further model
+
+| Change | Verdict |
+|---|---|
+| A fleet test's processes start a nanosecond late | Accepted. No assertion or bound changes, and no test was failing. It only decides ties between a test's timers and its processes' |
+| On tmpfs, `TestEachFileHasItsTimeBeforeItIsChecked` does not count the files in doubt | Accepted. Every file is in doubt there by design, and on a disk and on the simulated one the assertion stands |

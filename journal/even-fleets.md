@@ -128,3 +128,8 @@ Of 9,590 new uneven nights from seed 9100000, **two ran past their time limit** 
 
 What stands in the way of less processor time and memory is mostly the record of facts. Writing it takes about 4% of a peer's time in `thousand`. Its compaction comes before `done`,
 because it also marks the facts final, and memory rises from 25 to 44 MiB after the last piece, where with a45b5564 it rises from 23 to 33.
+
+## Two nights that ran out of time
+
+Uneven seeds 9101081 and 9107780 passed their limits with one honest peer unfinished. Those peers' links had slowed to 329 and 270 bytes a second. With ten times the limit both nights keep every promise,
+and end after 127 and 45 minutes, where the links allow about 13. So they are slow and not stuck, like seed 7301208. Where the time goes was not traced, and both still miss their drawn limits.

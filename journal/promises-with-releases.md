@@ -56,7 +56,7 @@ Five of those have a rule of their own, and the self-test catches all 116 plante
 
 ## Where the checks were wrong
 
-A second model read the first three corrections, which are to the old modes, and the four that begin with seed 566489095. The last two, and the added pin for P32, have had no second reading.
+A second model read the first three corrections, which are to the old modes, and the four that begin with seed 566489095. Another read the audit's mend in 6b9d0b4a and accepted it: a killed process's late answers still count on its own disk, and its test holds both cases. The correction for seed 573300059 and the added pin for P32 have had no second reading.
 
 | Seed or check | Error | Correction |
 |---|---|---|
