@@ -120,6 +120,15 @@ In the last run the processors waited 821 s for the host, which is 18% of their 
 
 At e43d518c, `bench/run.sh wide` gave 1.19 floors on the quiet night and 1.27 with churn, against 1.20 and 1.45 below.
 
+`deep` ran in turn with a45b5564, at 8f812173. A time limit cut off the first pair, and libtorrent's run with it.
+
+| Build | Seconds | Floors | Core-seconds a GB | Seconds that the processors waited for the host |
+|---|--:|--:|--:|--:|
+| a45b5564 | 3.79, 8.83 | 2.96, 6.90 | 5.0, 6.1 | 7, 146 |
+| 8f812173 | 4.60, 5.78 | 3.60, 4.52 | 5.6, 6.0 | 11, 286 with `after` |
+
+The quiet pair suggests that the newer build is a fifth slower, which agrees with [`line-rate`](even-fleets.md). That was not traced. In `after` the first night took 1.09 floors, and the changed one 0.17.
+
 ## The figures of aff88238
 
 mete is aff88238 or a commit close to it, and its floors count only links and the vault, so reuse can take less than 1. Each figure is one run, and each range covers two to five.
