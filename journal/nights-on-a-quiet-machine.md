@@ -126,3 +126,13 @@ Nothing was changed for the second row, and its two pairs ran on different machi
 ## Tests that changed
 
 `TestATwinsLinkDoesNotKeepTheOlderVersionsTime` wrote by hand the one file that the twin lacked. It now asserts that the twin has that file.
+
+## After the mend of the read-back
+
+These are one run of 785218a3 with seed 9177, for three sealed agents on a quiet machine, with the six trials side by side. No row missed a target. The other cases were not run again.
+
+| Night | Floor | Seconds on ext4 and XFS | MB read |
+|---|--:|--:|--:|
+| 1% overwritten | 4.04 | 4.45, 4.47 | 518 |
+| 1% inserted | 11.84 | 12.29, 12.29 | 1,003 |
+| A tenth renamed | 6.72 | 7.14, 7.08 | 845 |
