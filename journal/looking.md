@@ -96,7 +96,7 @@ synced.
 
 ### What a listing costs
 
-This is what one listing costs. For a large tree, [a few nodes may list for the whole fleet](../docs/design/sources.md#sharing-a-listing).
+This is what one listing costs. For a large tree, [a few nodes may list for the whole fleet](../docs/design/sources.md#each-node-lists-for-itself).
 
 A tree is listed twice, to show that it did not change meanwhile, unless the first listing equals
 the agent's last one. For a tree of over 16 folders or pages of keys, the last run's listing counts

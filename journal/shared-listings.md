@@ -1,7 +1,9 @@
 # Sharing the listing
 
+**This feature has been [deleted](each-node-lists.md).**
+
 **Problem.** Every node walked the tree twice before it could speak to a peer. In the outside check, 16 agents and 300 folders made 9,740 requests for one changed file.
-[The design page](../docs/design/sources.md#sharing-a-listing) has the result and its argument.
+[The design page](../docs/design/sources.md#each-node-lists-for-itself) has the result and its argument.
 
 ## Choices
 

@@ -1,4 +1,10 @@
 package job
 
-// MostLiars is at least the Liars of any job that so many members run under d, if that lets peers lie. It is never 0.
-func (d Declaration) MostLiars(members int) int { return max(fraction(d.Liars, members), 1) }
+// MayLie returns how many members may lie about anything, which is at least one if the operator has declared any.
+// Liars can be 0 all the same, where the job's rule takes no member's word for a piece.
+func (j *Job) MayLie() int {
+	if j.Declaration.Liars > 0 {
+		return max(j.Liars, 1)
+	}
+	return j.Liars
+}

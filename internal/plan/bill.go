@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"fmt"
 	"math"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"mete/internal/job"
 	"mete/internal/source"
@@ -86,18 +89,23 @@ func (q Question) bill(a asking, peers int) Bill {
 	return Bill{Lists: round(k * a.lists), Asks: round(k * a.others), FromAfar: round(k * a.bytes * q.abroad())}
 }
 
-// listing is what one of so many nodes asks on average before a job, with no earlier listing to go by.
-func (q Question) listing(nodes int) asking {
+// listing is what one node asks before a job, with no earlier listing to go by.
+func (q Question) listing() asking {
 	lists, _ := watch.Rounds(q.Pages)
-	part, walks := 1.0, 2.0
-	a := asking{others: 1} // for the seal
-	if q.Listers > 0 && q.Listers < nodes && len(lists) > 0 {
-		part, walks = float64(q.Listers)/float64(nodes), 3 // a lister walks once more, for those that ask late
-		a.add(lists[:1], float64(min(q.TakersRequests, 2*len(lists)+q.Heads)))
-	}
-	a.others += part * float64(q.Heads)
-	a.add(lists, part*walks)
+	a := asking{others: float64(q.Heads) + 1} // and the seal
+	a.add(lists, 2)
 	return a
+}
+
+// manyListings is the number of requests for listings in one sync from which a plan names the ways to do without them.
+const manyListings = 100_000
+
+// weighListings warns if a large fleet would list a large tree.
+func (q Question) weighListings(p *Plan) {
+	if b := q.bill(q.listing(), q.nodes()); b.Lists+b.Asks >= manyListings && len(q.Pages) > 0 {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("each node lists the vault for itself, which takes the fleet %s requests for each sync; "+
+			"a release from 'mete publish' needs no listing, and nor does --seal unless the vault states modes", humanize.Comma(b.Lists+b.Asks)))
+	}
 }
 
 // idleDay is the bill of agents that find no change.

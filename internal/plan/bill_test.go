@@ -17,3 +17,15 @@ func TestUnderASealOnlyIdleMembersList(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeFleetIsWarnedOfListingALargeTree(t *testing.T) {
+	for peers, want := range map[int]int{8: 0, 800: 1} {
+		q, p := Question{Peers: peers, Pages: make([]source.Page, 1000)}, new(Plan)
+		if lists := q.bill(q.listing(), peers).Lists; lists != int64(2000*peers) {
+			t.Errorf("%d nodes make %d LISTs for a tree of 1,000 pages", peers, lists)
+		}
+		if q.weighListings(p); len(p.Warnings) != want {
+			t.Errorf("%d nodes get the warnings %q", peers, p.Warnings)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 package planted
 
-// inLists are bugs in how lists of files are shared and stored.
+// inLists are bugs in how lists of files are stored.
 var inLists = []mutant{
 	{"a record that lacks a page", "depot/record_format.go", "h.Files, err = pages.decode(h.FilesSum)", "h.Files, _ = pages.decode(h.FilesSum)",
 		"depot.TestARecordIsWholeOrRefused", "both copies"},
@@ -8,33 +8,4 @@ var inLists = []mutant{
 		"depot.TestARecordSharesAListOnlyIfThatIsEqual", "another list"},
 	{"a time that makes another job", "job/reuse.go", "a.EqualButTime(b)", "a == b",
 		"depot.TestOtherTimesMakeTheSameJobAndReachItsRecord", "split the fleet"},
-
-	{"a listing that began before the question", "listshare/batch.go", "\tif l.next == b {\n\t\tl.next = nil\n\t}\n\towner,", "\towner,",
-		"listshare.TestAListingBeginsAfterTheQuestion", "wrong listing"},
-	{"a listing on the word of as many as may lie", "listshare/listers.go", "return d.MostLiars(members) + 1", "return d.MostLiars(members)",
-		"fleettest/nightly.TestAFewNodesListForTheFleet", "not by 3 nodes"},
-	{"listers that disagree", "listshare/ask.go", " && other.heard != c.heard })", " && other.heard != other.heard })",
-		"listshare.TestALiarCostsOnlyTime", "wrong listing"},
-	{"a body that is not the one agreed on", "listshare/ask.go", "if err == nil && b.digest != named.Digest {", "if false {",
-		"listshare.TestALiarCostsOnlyTime", "wrong listing"},
-	{"a listing of another source", "listshare/batch.go", "l.offered == nil || l.offered.key != q.Key || ", "l.offered == nil || ",
-		"listshare.TestANodeListsForItselfWhereItSeesAnotherTree", "wrong listing"},
-	{"a listing taken with no look at its newest file", "listshare/check.go", "return served.SameByETag(newest), err", "return served.Name != \"\", err",
-		"listshare.TestANodeListsForItselfWhereItSeesAnotherTree", "wrong listing"},
-	{"a listing of another marker", "listshare/check.go", "seen != own.signs {", "seen != seen {",
-		"listshare.TestAListingIsTakenOnlyUnderANewMarkerThatBothNodesSee", "wrong listing"},
-	{"a listing from another server", "listshare/batch.go", " || servers() != after.Servers {", " || servers == nil {",
-		"listshare.TestAMirrorWhoseMarkerHasOvertakenItsDataMisleadsOnlyItsOwnReaders", "wrong listing"},
-	{"a listing with no evidence", "listshare/witness.go", "s.Source.Traits().OneState || byMarker || bySeal,", "true,",
-		"listshare.TestAListingIsTakenOnlyUnderANewMarkerThatBothNodesSee", "wrong listing"},
-	{"a listing on the word of an old marker", "listshare/witness.go", " && now != was }", " }",
-		"listshare.TestAListingIsTakenOnlyUnderANewMarkerThatBothNodesSee", "wrong listing"},
-	{"a listing that the new seal does not fit", "resolve/release.go", "if listed.NeedsSeal && (", "if false && (",
-		"fleettest/nightly.TestAListerWhoseMirrorIsBehindMisleadsNobody/a_new_seal_that_has_overtaken_its_data", "wrong copy"},
-	{"a contradicted listing taken again", "listshare/check.go", "b.digest == known.Disowned {", "known.Scope == \"\" {",
-		"listshare.TestANodeListsForItselfWhereItSeesAnotherTree", "wrong listing"},
-	{"a file dropped on another node's word", "resolve/dropped.go", "if l.disown == nil || len(dropped()) == 0 {", "if true {",
-		"fleettest/nightly.TestAFileThatANodeIsStillServedDoesNotLeaveOnAnothersWord", "wrong copy"},
-	{"listings for a liar without end", "listshare/batch.go", "l.credit = max(l.credit-1, 0)", "",
-		"listshare.TestALiarCannotHaveTheTreeListedWithoutEnd", "had it list"},
 }

@@ -70,14 +70,9 @@ type edit struct{ file, old, new string }
 
 // unmasking has, by mutant, an edit that switches off a second defence which would hide the bug.
 var unmasking = map[string][]edit{
-	"a listing that the new seal does not fit": {noRandomPage},
-	"a file dropped on another node's word":    {noRandomPage},
-	"a file with another time is linked":       {{"store/publish.go", "size == f.Size && s.files.sharedMistimed.Load() &&", "false &&"}},
-	"a follower's bytes pass for a member's":   {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
+	"a file with another time is linked":     {{"store/publish.go", "size == f.Size && s.files.sharedMistimed.Load() &&", "false &&"}},
+	"a follower's bytes pass for a member's": {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
 }
-
-// The page that a node samples at random now and then happens to be the one that shows a listing to be wrong.
-var noRandomPage = edit{"listshare/check.go", "listed > 1 {", "listed < 0 {"}
 
 // overlay returns a file that has the go command compile the mutant in place of the original.
 func (m mutant) overlay(t *testing.T) string {

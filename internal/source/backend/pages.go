@@ -22,16 +22,15 @@ type Page struct {
 }
 
 // NewPageList returns a list for the pages of a walk, which may have no end.
-func NewPageList() *spool.List[Page] { return spool.New((*Page).Fields) }
-
-// Fields shows a spool.Coder all of a page.
-func (p *Page) Fields(c *spool.Coder) {
-	kind, entries, sum := int64(p.Kind), int64(p.Entries), string(p.Sum[:])
-	c.Text(&p.Name, &p.Last, &sum)
-	c.Int(&kind)
-	c.Int(&entries)
-	p.Kind, p.Entries = PageKind(kind), int(entries)
-	copy(p.Sum[:], sum)
+func NewPageList() *spool.List[Page] {
+	return spool.New(func(p *Page, c *spool.Coder) {
+		kind, entries, sum := int64(p.Kind), int64(p.Entries), string(p.Sum[:])
+		c.Text(&p.Name, &p.Last, &sum)
+		c.Int(&kind)
+		c.Int(&entries)
+		p.Kind, p.Entries = PageKind(kind), int(entries)
+		copy(p.Sum[:], sum)
+	})
 }
 
 // SortedPages returns a walk's pages by name, so that a folder comes before those in it.

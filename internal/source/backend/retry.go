@@ -53,7 +53,6 @@ func OnRetry(ctx context.Context) func(err error, wait time.Duration) {
 // Persist makes one of the later requests of a listing, until it is answered. A tree takes
 // many: if any number of refusals sent it back to its start, some busy vault could never be listed.
 func Persist(ctx context.Context, request func() error) error {
-	noteRequest(ctx)
 	for failures := 0; ctx.Err() == nil; failures++ {
 		asked := time.Now()
 		err := request()

@@ -30,13 +30,6 @@ func (a *Archived) Note(ctx context.Context, name string) {
 	}
 }
 
-// Empty reports whether no name has been noted.
-func (a *Archived) Empty() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.names) == 0
-}
-
 // Check returns the first error that ask gives for a needed name. An object may have been restored since it was listed.
 func (a *Archived) Check(needed func(name string) bool, ask func(name string) error) error {
 	a.mu.Lock()

@@ -45,7 +45,7 @@ func Suite(t *testing.T, start func(*testing.T) Store) {
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
-		"adoption": conformAdoption, "unpinned reads": conformUnpinned, "documents": conformDocument, "selections": conformSelection,
+		"unpinned reads": conformUnpinned, "documents": conformDocument, "selections": conformSelection,
 		"short answers": conformShortAnswers, "ignored ranges": conformIgnoredRanges, "announced limits": conformAnnouncedLimit,
 		"kept connections": conformKeptConnections, "refused files": conformRefusedFile,
 	}

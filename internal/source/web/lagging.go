@@ -112,11 +112,7 @@ func (s *Server) indexOf(name string) *url.URL {
 
 // isMirrored reports whether a file was redirected to at, and apart from the index that lists it.
 func (s *Server) isMirrored(f dataset.File, at *url.URL) bool {
-	mirrored := !sameObject(at, s.locate(f)) && !sameObject(at, below(s.indexOf(f.Name), path.Base(f.Name)))
-	if mirrored {
-		s.metMirror.Store(true)
-	}
-	return mirrored
+	return !sameObject(at, s.locate(f)) && !sameObject(at, below(s.indexOf(f.Name), path.Base(f.Name)))
 }
 
 // foundOnMirror is backend.Traits.Mirrored.
