@@ -52,7 +52,7 @@ func (a *agent) worksOn(v version) bool {
 
 // mayShow reports whether a version is whole and right. One that was found damaged is not read again.
 func (a *agent) mayShow(ctx context.Context, v version) bool {
-	if v == a.damaged || a.worksOn(v) || gone(a.versions.path(v)) {
+	if v == a.damaged || a.worksOn(v) || gone(a.versions.path(v)) || !a.versions.prepared(v) {
 		return false
 	}
 	intact, _, err := a.versions.inspect(ctx, v)

@@ -19,6 +19,7 @@ import (
 //
 // It does so only while that sync gains. An agent that is left alone on a version, or that can get some of it neither from
 // the vault nor from its peers, goes to the newest. That is also where the others go once they have finished.
+// Nothing shows whether --prepare gains, so that has a bound; see preparation.
 
 const (
 	// checkFinishing is how often an agent asks whether the sync that it is finishing still deserves that.
@@ -35,6 +36,42 @@ type finishing struct {
 	overtaken atomic.Bool // the last version was not in place when its successor came
 	holds     bool        // a newer version waits for this one
 	held      bool        // one has, since this one was begun
+
+	preparing preparation
+}
+
+// A preparation times the runs of --prepare. A run may take twice as long as the last one that ended, or twice the patience.
+// A run that is cut short doubles that too, so a command that is only slow gets to finish in the end.
+type preparation struct {
+	mu      sync.Mutex
+	began   time.Time     // zero between runs
+	longest time.Duration // the time of the last run that ended, or the last bound that was passed
+	bound   time.Duration // as last applied
+}
+
+// begin notes the start of a run, and returns the function that notes its end. That takes the run's context.
+func (p *preparation) begin() (end func(context.Context)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.began = time.Now()
+	return func(ctx context.Context) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if took := time.Since(p.began); ctx.Err() == nil {
+			p.longest = took
+		} else if took >= p.bound {
+			p.longest = max(p.longest, p.bound)
+		}
+		p.began = time.Time{}
+	}
+}
+
+// overdue reports whether a run is under way, and has passed its bound.
+func (p *preparation) overdue(patience time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bound = 2 * max(p.longest, patience)
+	return !p.began.IsZero() && time.Since(p.began) >= p.bound
 }
 
 // A syncProgress follows one node.
@@ -116,7 +153,7 @@ func (a *agent) worthFinishing() bool {
 		return a.atWork.Load() != nil // it is importing what the disk has
 	}
 	if !a.isInPlace() {
-		return p.gains()
+		return p.gains() && !a.finishing.preparing.overdue(p.patience)
 	}
 	if p.done.IsZero() {
 		p.done = time.Now()

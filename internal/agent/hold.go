@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,52 +12,16 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/disk"
 	"mete/internal/repo"
+	"mete/internal/store"
 )
 
-// A job holds a version with a shared flock on the version's folder, or on the version itself if that is one file.
-// The lock needs only leave to read, and ends with the job. The agent takes the same lock exclusively for as long
-// as it removes a version. So whoever has the shared lock, and finds the version still at its path, will keep it.
+// This file lets a job hold a version. Package store describes the lock, in held.go.
 
-// errHeld says that another process has locked a version.
-var errHeld = errors.New("a job holds it")
-
-// tryLock opens a version and locks it without waiting.
-func tryLock(path string, flag, how int) (*os.File, error) {
-	f, err := os.OpenFile(path, flag|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err = syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB); err == nil {
-		return f, nil
-	}
-	f.Close()
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, errHeld
-	}
-	return nil, &fs.PathError{Op: "flock", Path: path, Err: err}
-}
-
-// unlock also unlocks the file for the children that have inherited it.
-func unlock(f *os.File) {
-	_ = syscall.Flock(int(f.Fd()), syscall.LOCK_UN)
-	f.Close()
-}
+var errHeld = store.ErrHeld
 
 // excludeJobs keeps jobs from taking a hold on v until release is called, or returns errHeld.
 func (s *versions) excludeJobs(v version) (release func(), err error) {
-	f, err := tryLock(s.path(v), os.O_RDONLY, syscall.LOCK_EX)
-	if errors.Is(err, syscall.EBADF) { // NFS gives an exclusive lock on a file only to a writer
-		f, err = tryLock(s.path(v), os.O_WRONLY, syscall.LOCK_EX)
-	}
-	switch {
-	case err == nil:
-		return func() { unlock(f) }, nil
-	case disk.Missing(err), errors.Is(err, syscall.ELOOP), errors.Is(err, syscall.ENOLCK), errors.Is(err, errors.ErrUnsupported):
-		return func() {}, nil // nobody else can lock it either
-	case errors.Is(err, fs.ErrPermission): // a version that its own agent may not open would otherwise stay for ever
-		return func() {}, nil
-	}
-	return nil, err
+	return store.ExcludeJobs(s.path(v))
 }
 
 // held reports whether a job holds v at this moment.
@@ -83,7 +46,7 @@ type Hold struct {
 }
 
 // Release ends the hold.
-func (h Hold) Release() { unlock(h.File) }
+func (h Hold) Release() { store.Unlock(h.File) }
 
 // TakeHold holds a version in an agent's folder: that with the given name, or the one in use if the name is Current.
 // It writes nothing, and the agent need not be running.
@@ -97,12 +60,16 @@ func TakeHold(ctx context.Context, dir, name string) (Hold, error) {
 		if err != nil {
 			return Hold{}, err
 		}
-		f, err := tryLock(path, os.O_RDONLY, syscall.LOCK_SH)
+		f, err := store.TryLock(path, os.O_RDONLY, syscall.LOCK_SH)
 		switch {
 		case err == nil && isAt(f, path):
+			if err := checkView(path); err != nil {
+				store.Unlock(f)
+				return Hold{}, err
+			}
 			return Hold{path, f}, nil
 		case err == nil: // it was pruned between the open and the lock
-			unlock(f)
+			store.Unlock(f)
 		case disk.Missing(err) && path != vanished: // the link may have moved on since it was read
 			vanished = path
 		case disk.Missing(err):
@@ -123,13 +90,13 @@ func locate(dir, name string) (string, error) {
 	} else if err != nil && !disk.Missing(err) {
 		return "", err
 	}
-	if name == Current {
-		return realPath(link, maxLinks), nil
-	}
 	path := filepath.Join(dir, releasesDir, name)
-	if repo.CheckName(name) != nil {
+	switch {
+	case name == Current:
+		path = link
+	case repo.CheckName(name) != nil:
 		return "", fmt.Errorf("this node does not have %q in %s", name, dir)
-	} else if versionNamed(name).String() == name && gone(path) {
+	case versionNamed(name).String() == name && gone(path):
 		path = filepath.Join(dir, versionsDir, name)
 	}
 	if path = realPath(path, maxLinks); !gone(markOf(path)) {

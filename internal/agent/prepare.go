@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/state"
@@ -20,7 +21,7 @@ import (
 
 // This file readies a finished version before Current may lead to it: it carries over the local files, and runs --prepare.
 //
-// A version is marked as unprepared from before its folder appears until it has passed. The mark lies beside
+// A version is marked as unprepared from before its folder appears until it has passed, and Current does not lead to it meanwhile. The mark lies beside
 // the folder and not in the private state folder, because 'mete run' must see it as any user.
 
 const (
@@ -68,16 +69,44 @@ func (s *versions) removeStaleMarks(working version) {
 	}
 }
 
-// markUnprepared marks a version that is about to be made, or made again.
-func (a *agent) markUnprepared(v version) error {
-	path := a.versions.path(v)
-	if a.PrepareCommand == "" && a.Local == nil || !gone(path) && !bare(path) && a.versions.hasNote(v, digestNote) {
+// markUnprepared marks a version that is about to be made, or made again, of these files.
+func (a *agent) markUnprepared(v version, files []dataset.File) error {
+	s, path := a.versions, a.versions.path(v)
+	lost := gone(path) || emptied(path, files)
+	if a.PrepareCommand == "" && a.Local == nil || !lost && s.prepared(v) && (s.hasNote(v, digestNote) || s.leadsTo(v)) {
 		return nil
 	}
 	if err := createState(path); err != nil { // and so the folder of the versions
 		return err
 	}
-	return a.versions.setPrepared(v, false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lost {
+		if err := s.withdraw(v); err != nil {
+			return err
+		}
+	}
+	return s.setPrepared(v, false)
+}
+
+// withdraw durably removes the names that say that a version is ready for use. The switch makes them anew. The caller holds mu.
+func (s *versions) withdraw(v version) error {
+	var names []string
+	if s.leadsTo(v) {
+		names = append(names, s.inFolder(Current))
+	}
+	if name := s.labelOf(v).Release.Name; name != "" && s.folderOf(name) == v {
+		names = append(names, s.inFolder(filepath.Join(releasesDir, name+".json")))
+	}
+	fenced := state.Fenced(s.pin.Name)
+	for _, name := range names {
+		if err := fenced.Remove(name); err != nil && !disk.Missing(err) {
+			return err
+		} else if err := fenced.SyncDir(filepath.Dir(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func createState(out string) error {
@@ -102,8 +131,13 @@ func (t *target) prepare(ctx context.Context, v version) error {
 	if t.versions.prepared(v) {
 		return nil
 	} else if r := t.standing.rejectionOf(func(r *rejection) bool { return r.version == v }); r != nil {
+		if r.release != t.release { // another job has come in between
+			r = &rejection{v, t.release, r.why}
+			t.standing.reject(r)
+		}
 		return r // the job is done again after a repair, which the command itself may have made necessary
 	}
+	defer t.finishing.preparing.begin()(ctx)
 	if err := t.carryLocal(t.versions.current(), v); err != nil {
 		return fmt.Errorf("cannot carry over the files of --local: %w", disk.Explain(err))
 	}

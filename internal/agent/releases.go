@@ -124,6 +124,7 @@ func (s *versions) bind(v version, takeOver bool) error {
 
 // offer makes a prepared version available by its release's name. The caller holds mu.
 func (s *versions) offer(v version, takeOver bool) error {
+	s.noteView()
 	r := s.labelOf(v).Release
 	if err := s.bind(v, takeOver); err != nil || r.Name == "" {
 		return err

@@ -90,6 +90,10 @@ func (h home) swap() error {
 
 // retire moves an entry of the output among the replaced, and the staged one into its place.
 func (h home) retire(name string) error {
+	return h.keepingHolds(name, func() error { return h.replaceEntry(name) })
+}
+
+func (h home) replaceEntry(name string) error {
 	from, to, staged := filepath.Join(h.out, name), filepath.Join(h.path(state.Replaced), name), filepath.Join(h.path(state.Stage), name)
 	defer h.fs.Unprotect(from)()
 	defer h.fs.Unprotect(staged)()

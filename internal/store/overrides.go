@@ -87,8 +87,9 @@ type Overrides struct {
 	// InUse reports whether a copy is the one in which a chmod speaks for them all.
 	InUse func(out string) bool
 
-	mu   sync.Mutex // held to read or change the file, or a copy's grants
-	seen sighting   // by the last Watch that looked at everything
+	mu     sync.Mutex // held to read or change the file, or a copy's grants
+	seen   sighting   // by the last Watch that looked at everything
+	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished
 }
 
 // A sighting sums up what Watch looks at each time. It is a hint of when to look further, and decides nothing.
@@ -251,7 +252,7 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 	} else if err := c.follow(nil); err != nil {
 		return err
 	}
-	if string(c.rules.contents) != o.seen.rules {
+	if err = o.partOpened(c); string(c.rules.contents) != o.seen.rules {
 		for _, other := range c.others() {
 			err = errors.Join(err, c.closeLikewise(other))
 		}

@@ -238,8 +238,10 @@ func (c *standing) unshare(name string, info disk.Info, a disk.Access) error {
 		defer c.fs.Unprotect(filepath.Dir(path))()
 	}
 	next := c.path("unshared" + disk.TempSuffix)
-	err = disk.Replace(c.fs, path, next, func(to disk.File) error {
-		return cmp.Or(disk.CopyInto(c.fs, to, path), c.fs.SetTime(next, info.Modified), c.fs.SetAccess(next, a))
+	err = c.keepingHolds(name, func() error {
+		return disk.Replace(c.fs, path, next, func(to disk.File) error {
+			return cmp.Or(disk.CopyInto(c.fs, to, path), c.fs.SetTime(next, info.Modified), c.fs.SetAccess(next, a))
+		})
 	})
 	if name == "" {
 		return err
@@ -346,7 +348,7 @@ func (s *Store) refit() error {
 		return nil
 	})
 	if errors.Is(err, mistimed) {
-		return s.retimeOutput()
+		return s.unlessHeld(s.retimeOutput)
 	}
 	return err
 }
