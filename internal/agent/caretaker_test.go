@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -36,9 +37,9 @@ func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
 			return v
 		}
 		older, chosen := release(1, "a"), release(2, "b")
-		a := &agent{Config: Config{Hook: "true", Status: new(status.Reporter), Every: time.Second, Log: slog.Default()}, versions: s, hook: &hook{versions: s, due: make(chan struct{}, 1)}}
+		a := &agent{Config: Config{Hook: "true", Ready: func() {}, Status: new(status.Reporter), Every: time.Second, Log: slog.Default()}, versions: s, hook: &hook{versions: s, due: make(chan struct{}, 1)}}
 		a.stalled.Store(true)
-		defer background(t.Context(), a.lookAfterCurrent)()
+		defer background(t.Context(), func(ctx context.Context) { a.lookAfterCurrent(ctx, 0) })()
 		for _, v := range []version{older, chosen} {
 			link := filepath.Join(s.dir, Current)
 			must(errors.Join(os.Remove(link), os.Symlink(s.path(v), link)))

@@ -93,6 +93,23 @@ func (s *versions) current() version {
 	return versionNamed(filepath.Base(target))
 }
 
+// inUse is the version that Current leads to, or would if it had not been removed. It is zero if Current leads to no version.
+func (s *versions) inUse() version {
+	if gone(s.link()) {
+		return s.chosen()
+	} else if v := s.current(); s.leadsTo(v) {
+		return v
+	}
+	return version{}
+}
+
+// away reports whether the folder is not where it was, so that nothing may be concluded from what it lacks.
+func (s *versions) away() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.check() != nil
+}
+
 // leadsTo reports whether Current leads to the folder of v itself, and not to a copy that has the same name.
 func (s *versions) leadsTo(v version) bool {
 	return v != (version{}) && realPath(s.link(), maxLinks) == realPath(s.path(v), maxLinks)
@@ -222,6 +239,25 @@ func (s *versions) showLocked(c choice) error {
 		s.write(r)
 	}
 	return nil
+}
+
+// substitute has Current lead to v in place of a damaged folder of the same release, and leaves any pin as it is.
+func (s *versions) substitute(v version) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, err := s.record()
+	damaged := s.inUse()
+	if err != nil || damaged == v || s.nameOf(damaged) != s.nameOf(v) {
+		return err
+	} else if c := r.Chosen; c.version() == damaged {
+		c.Version = v.String()
+		return s.showLocked(c)
+	} else if err := s.closeAsLast(v); err != nil {
+		return err
+	} else if err := s.offer(v, true); err != nil {
+		return err
+	}
+	return s.replaceLink(Current, s.publicName(v))
 }
 
 // inFolder returns the path of a name in the folder where the versions were made, though a link to that may have been turned this moment.

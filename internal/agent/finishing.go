@@ -161,6 +161,20 @@ func (a *agent) worthFinishing() bool {
 	return p.node.Status().Needed && time.Since(p.done) < p.done.Sub(p.began)
 }
 
+// getsOn reports whether the agent is about to begin a sync, or has one that is unfinished and has gained within some time.
+func (a *agent) getsOn(within time.Duration) bool {
+	p := a.finishing.running.Load()
+	if p == nil {
+		return a.atWork.Load() != nil || !a.stalled.Load()
+	} else if a.isInPlace() || a.finishing.preparing.overdue(p.patience) {
+		return false
+	}
+	gains := p.gains()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return gains || time.Since(p.gained) < within
+}
+
 // gains reports whether the node has all its pieces, or has lately got some data and has enough of a fleet to get the rest.
 func (p *syncProgress) gains() bool {
 	status, now := p.node.Status(), time.Now()

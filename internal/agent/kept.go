@@ -23,7 +23,11 @@ func (a *agent) offerKept() {
 	for table, versions := range holders {
 		copies[table] = func() (_ lend.Copy, failure error) {
 			for _, v := range versions {
-				c, err := replica.OpenLending(a.versions.path(v), func() { a.unsound.Store(v, true) })
+				c, err := replica.OpenLending(a.versions.path(v), func() {
+					if !a.hook.took(v) && !gone(a.versions.path(v)) { // it may have been pruned, or its disk may be away
+						a.versions.verdicts.condemn(v, rotten)
+					}
+				})
 				if err == nil {
 					return c, nil
 				}
@@ -33,23 +37,4 @@ func (a *agent) offerKept() {
 		}
 	}
 	a.lender.Keep(copies)
-}
-
-// keepsSound reports whether the node has a release ready for use, in which no loan has found damage.
-func (a *agent) keepsSound(n namedRelease) bool {
-	_, unsound := a.unsound.Load(a.versions.folderOf(n.Name))
-	return !unsound && a.versions.keeps(n.Release)
-}
-
-// watchOther has the current release synced again if the node loses it during a roll-out. Other nodes may have nowhere else to get it.
-func (t *target) watchOther() {
-	named := t.release.named
-	if named.other == "" || named.interim || t.askedForOther {
-		return
-	}
-	v := t.versions.folderOf(named.other)
-	if _, unsound := t.unsound.Load(v); v != (version{}) && (unsound || gone(t.versions.path(v))) {
-		t.askedForOther = true
-		t.freshness.ask()
-	}
 }

@@ -34,8 +34,10 @@ type namedRelease struct {
 	move int64 // the pointer's serial; 0 if the agent was given one release by its name
 	// withheld says that the node fetches and prepares the release, and does not switch to it.
 	withheld bool
-	// interim says that the release of a roll-out comes next.
+	// interim says that another release comes next, such as that of a roll-out.
 	interim bool
+	// repair says that the pointer does not give this node the release, whose job only repairs the version in use.
+	repair bool
 	// other is the second release that the pointer names, if any.
 	other string
 	// to is the glob of the roll-out, if this is its release.
@@ -166,28 +168,6 @@ func (s *observation) useSource(vault source.Source) {
 		s.terms = s.terms.ForRelease(vault)
 	}
 	s.peer.Source = vault
-}
-
-// pick chooses the release to sync now, of those that a pointer names.
-func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
-	if p.Rollout == nil {
-		return namedRelease{Release: *p.Current, move: p.Serial}, nil
-	}
-	name, err := nodeName(peer)
-	if err != nil {
-		return namedRelease{}, err
-	}
-	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, withheld: p.For(name) != &p.Rollout.Release, to: p.Rollout.To}
-	if p.Current == nil {
-		return next, nil
-	}
-	next.other = p.Current.Name
-	first := namedRelease{Release: *p.Current, move: p.Serial, withheld: !next.withheld && a.versions.current() != (version{}), interim: true, other: next.Name}
-	rejected := a.syncing != nil && a.syncing.named.move == p.Serial && a.standing.rejectionOf(func(r *rejection) bool { return r.release.named.Name == first.Name }) != nil
-	if v := a.versions.folderOf(first.Name); rejected || a.keepsSound(first) && (first.withheld || a.versions.confirm(v, p.Serial)) {
-		return next, nil
-	}
-	return first, nil
 }
 
 // nodeName returns what a roll-out's glob is matched with: the node's name on the roster, or else its host name.

@@ -27,12 +27,17 @@ func (p *peerFlags) trackVault(rawURL string) {
 // A get may read more while it serves others, so its bill stays open until the screen closes.
 func (s *screen) trackOutcome(e event.Event) {
 	if e.Event == s.success {
-		if s.reporter.Succeeded(); s.onSuccess != nil {
-			s.onSuccess()
-		}
+		s.succeeded()
 	}
 	if s.success == event.Switched && (e.Event == event.Switched || e.Event == event.Failed || e.Event == event.Rejected) {
 		s.closeBill()
+	}
+}
+
+// succeeded notes that a verified copy is in place.
+func (s *screen) succeeded() {
+	if s.reporter.Succeeded(); s.onSuccess != nil {
+		s.onSuccess()
 	}
 }
 

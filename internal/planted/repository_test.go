@@ -4,7 +4,7 @@ package planted
 var inTheRepository = []mutant{
 	{"a kept release lent unchecked", "replica/lending.go", "err = ErrDamaged", "_ = ErrDamaged",
 		"fleettest/nightly.TestABorrowerPiecesAReleaseTogetherFromDamagedCopies", "the user's bytes are on loan"},
-	{"a damaged release of a roll-out left as it is", "agent/kept.go", "return !unsound && a.versions", "return (!unsound || true) && a.versions",
+	{"a damaged release of a roll-out left as it is", "agent/pick.go", "return !d.damaged() && ", "return ",
 		"fleettest/nightly.TestAMemberThatLostItsDiskGetsBothReleasesOfARolloutThoughTheOnlyCopyIsDamaged", "is not on A"},
 	{"a wait that goes by the job alone", "status/answer.go", "r.Release != v.Release", "false",
 		"status.TestAWaitNeedsEveryAgentOnTheSameMoveOfThePointer", "a wait says"},
