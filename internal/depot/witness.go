@@ -274,7 +274,8 @@ func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Ha
 		return nil
 	}
 	f := facts.Fact{File: facts.Key(d.job.Files[file]), Off: offset, Len: int64(len(data)), Hasher: d.job.HasherOf(file), Hash: root, Why: d.evidence(facts.Read, file, d.witness.log.Now())}
-	f.Why.Partial, f.Why.Twice, f.Why.Unpinned = partial, twice, partial && f.Why.Seal != 0
+	f.Why.Partial, f.Why.Twice = partial, twice
+	f.Why.Unpinned = f.Why.Seal != 0 // under a seal only the table says which version a read was of
 	if root == (dataset.Hash{}) || f.Hasher.Kind == job.XXH3 {
 		f.Hasher = job.Hasher{Kind: job.BLAKE3}
 		f.Hash = f.Hasher.Sum(f.File.Size, offset, data)

@@ -75,6 +75,15 @@ func PartOf(fileSize, offset int64, data []byte) Part {
 	return append(p, data[len(data)-tail:]...)
 }
 
+// IsFor reports whether a Part has the form that PartOf gives a range of a file.
+func (p Part) IsFor(fileSize, offset int64, size int) bool {
+	forRange := len(p) >= partHead && int64(binary.BigEndian.Uint64(p)) == offset && int(binary.BigEndian.Uint32(p[8:])) == size
+	if offset == 0 && int64(size) == fileSize {
+		return len(p) == len(Sum{}) && !forRange // as in startsLongerFile
+	}
+	return forRange
+}
+
 // Entry is PartOf, with the hash that stands for those bytes in a seal's table. For a whole file that is its Sum.
 // Otherwise it is 8 bytes of XXH3 and then 24 of the Part's SHA-256. The latter prove the bytes, but also bind
 // their offset. The former do not, so a piece that has moved can still be found in an older copy.

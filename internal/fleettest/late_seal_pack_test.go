@@ -3,6 +3,7 @@ package fleettest
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,7 +65,7 @@ func TestASealedVersionReusesTheUnchangedFileOfAnUnfinishedPack(t *testing.T) {
 	}
 }
 
-// A peer saves its own read of a pack before the seal's table has come. One file of that read was damaged on its way.
+// A peer stores its own read of a pack before the seal's table has come. One file of that read was damaged on its way.
 func TestAPackThatALateTableRefutesCostsOnlyItsDamagedFile(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		names := []string{"a", "b", "c"}
@@ -74,12 +75,12 @@ func TestAPackThatALateTableRefutesCostsOnlyItsDamagedFile(t *testing.T) {
 		f.Vault.Put("large", Chunks(200, "large"))
 		data := filepath.Join(f.Dir, DataName)
 		f.Mete("seal", f.Vault.URL("sealer"), "--from", data, "--out", filepath.Join(data, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(8*ChunkSize))
-		flipper, packSaved := new(Flipper), make(chan struct{})
+		flipper, packStored := new(Flipper), make(chan struct{})
 		flipper.Once("/b", 1, ChunkSize)
 		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 			if strings.HasSuffix(r.URL.Path, "/.mete.seal") && strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") && f.Peers[0].Count(`"event":"start"`) > 0 {
 				select {
-				case <-packSaved:
+				case <-packStored:
 				case <-r.Context().Done():
 				}
 			}
@@ -87,13 +88,37 @@ func TestAPackThatALateTableRefutesCostsOnlyItsDamagedFile(t *testing.T) {
 		})
 		f.Vault.TakeBill()
 		f.Peers.Get("--faults", "crash")
-		saved := Until(func() bool { return slices.Contains(savedChunks(f.Peers[0]), 1) })
-		if close(packSaved); !saved {
-			f.Fatalf("the pack was not saved before the table came:\n%s", f.Peers[0].Output())
+		stored := Until(func() bool { return f.Peers[0].Count(`"held_bytes":200300`) > 1 }) // a sync lies between two such events
+		saved := savedChunks(f.Peers[0])
+		if close(packStored); !stored || saved != nil {
+			f.Fatalf("the pack was not stored before the table came, or was called saved:\n%s", f.Peers[0].Output())
 		}
 		f.Peers.AwaitDone()
 		if bill := f.Vault.TakeBill().ByFile; bill["a"] != 1 || bill["b"] != 2 || bill["c"] != 1 {
 			t.Errorf("the vault served %v, where only b was damaged", bill)
 		}
+	})
+}
+
+// A read under a seal may be of any version that the vault has at the time, until the table has judged it.
+func TestAReadThatNoTableHasJudgedIsNotTakenForTheSealsVersion(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, data := f.Peers[0], filepath.Join(f.Dir, DataName)
+		f.Vault.Put("large", Chunks(200, "sealed"))
+		f.Mete("seal", f.Vault.URL("sealer"), "--out", filepath.Join(data, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(8*ChunkSize))
+		flipper := new(Flipper) // it stands for a version that is withdrawn again
+		flipper.Always("/large", 5)
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if strings.HasSuffix(r.URL.Path, "/.mete.seal") && strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") && p.Count(`"event":"start"`) > 0 {
+				<-r.Context().Done()
+			}
+			flipper.Serve(w, r, next)
+		})
+		p.Get().AwaitCount(`"held_bytes":200000`, 2)
+		p.Stop()
+		f.Vault.Intercept(nil)
+		f.Must(os.Remove(filepath.Join(data, ".mete.seal")))
+		p.Get()
+		p.AwaitDone()
 	})
 }

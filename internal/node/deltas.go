@@ -50,7 +50,8 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 			return kept.Patching.Unread(piece, data, changed, patch)
 		}
 	}
-	x := exchange.New(exchange.Config{Job: cfg.Job, Unread: unread, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
+	root := func(piece int) dataset.Hash { return kept.Roots(piece, piece+1)[0] }
+	x := exchange.New(exchange.Config{Job: cfg.Job, Root: root, Unread: unread, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
 		OpenBase: baseOpener(cfg.Base, cfg.Job, previous, drafter), Places: drafter.Places, Edited: drafter.Edited(), Folder: folder, Room: room})
 	kept.Patching.Encode = func(piece int, root dataset.Hash, data, last []byte) {
 		if !ownBase(piece) {

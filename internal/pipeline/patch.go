@@ -60,7 +60,7 @@ func (d *Disk) patch(s step.Store, part digest.Part, look *readback.Look) error 
 	for n, r := range ranges {
 		spans[n] = disk.Span{From: offset + int64(r.From), To: offset + int64(r.To)}
 	}
-	d.checker.Patched(look, s.Data, part, spans)
+	d.checker.Patched(look, s.Data, s.Root, part, spans)
 	return nil
 }
 

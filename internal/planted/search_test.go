@@ -44,7 +44,7 @@ var caughtByTheSearch = []mutant{
 		"protocol/explore.TestSmallFleets/quorum,2-of-5,1-pieces,two-forgeries", "a standstill"},
 	{"reports never read", "protocol/poll/read.go", "\tp.readReport()\n", "",
 		"protocol/explore.TestSmallFleets/seal,1-of-3,2-pieces,wrong-hash", "a standstill"},
-	{"a piece lost in a second try waits at the gate", "protocol/verify/disk.go", " || s.Retrying(i) && s.fileOf(i).verdict != match", "",
+	{"a piece lost in a second try waits at the gate", "protocol/verify/disk.go", " || s.Retrying(i) && !s.fileOf(i).rootsMatched()", "",
 		"protocol/explore.TestSmallFleets/crash,1-of-3,2-pieces,flip,rot", "a standstill"},
 	{"a level that never rises", "protocol/poll/read.go", "\tp.climb(d.failed)\n", "",
 		"protocol/explore.TestSmallFleets/checksum,1-of-3,2-pieces", "a standstill"},

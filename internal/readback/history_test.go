@@ -85,7 +85,10 @@ func newVersion(t *testing.T, h *History, folder string, truth [][]byte) *versio
 	layout, err := dataset.NewPackedLayout(files, 1, versionPiece, versionPiece, func(int) dataset.PackClass { return dataset.Alone + 1 })
 	must(t, err)
 	v := &version{twinDisk: twinDisk{layout: layout, folder: folder}, t: t, truth: truth}
-	extentRoot := func(_ dataset.Extent, data []byte) dataset.Hash { return rootOf(data) }
+	extentRoot := func(e dataset.Extent, data []byte) dataset.Hash {
+		entry, _ := digest.Entry(files[e.File].Size, e.Offset, data)
+		return entry
+	}
 	hash := func(piece int, data []byte) (dataset.Hash, digest.Part) {
 		var roots []dataset.Hash
 		for e := range layout.Extents(piece) {
@@ -256,12 +259,14 @@ func TestAPatchOfBlocksIsCheckedWithoutReadingItsPiece(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after func(*twoNights)
 		refused       bool
+		otherBase     bool // the sender had other bytes around the changed block, and so has another root
 	}{
-		"nothing happens":              {},
-		"the twin has been written to": {refused: true, before: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
-		"the check is too old":         {refused: true, before: func(n *twoNights) { n.now.Add(int64(fresh)) }},
-		"the write is lost":            {after: func(n *twoNights) { n.write(true, n.next.Path(0), 0, n.first.truth[0]...) }},
-		"another program writes later": {after: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
+		"the sender has another last version": {otherBase: true},
+		"nothing happens":                     {},
+		"the twin has been written to":        {refused: true, before: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
+		"the check is too old":                {refused: true, before: func(n *twoNights) { n.now.Add(int64(fresh)) }},
+		"the write is lost":                   {after: func(n *twoNights) { n.write(true, n.next.Path(0), 0, n.first.truth[0]...) }},
+		"another program writes later":        {after: func(n *twoNights) { n.spoil(n.twin, 0, offset+50_000) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -288,7 +293,12 @@ func TestAPatchOfBlocksIsCheckedWithoutReadingItsPiece(t *testing.T) {
 				}
 			}
 			var want []int
-			if c.after != nil {
+			if c.otherBase {
+				other := slices.Clone(data)
+				other[50_000]++
+				n.next.roots[changedPiece], _ = n.next.Hash(changedPiece, other)
+				want = []int{changedPiece}
+			} else if c.after != nil {
 				want = []int{changedPiece}
 				c.after(n)
 			}
@@ -326,6 +336,14 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 			idle: func(n *twoNights) {
 				n.now.Add(int64(fresh))
 				n.first.Roll(n.t.Context(), time.Millisecond, nil, nil)
+			}},
+		"the scrub has read a copy that has replaced a file, whose other link the job takes": {read: [2]int64{large, all[1]},
+			idle: func(n *twoNights) {
+				must(n.t, os.Rename(n.first.Path(1), n.first.Path(1)+".old"))
+				must(n.t, os.WriteFile(n.first.Path(1), n.first.truth[1], 0o644))
+				n.now.Add(int64(fresh))
+				n.first.Roll(n.t.Context(), time.Millisecond, nil, nil)
+				must(n.t, os.Rename(n.first.Path(1)+".old", n.first.Path(1)))
 			}},
 		"the scrub has found rot": {read: all,
 			idle: func(n *twoNights) {
@@ -403,5 +421,20 @@ func TestALaterNightReadsOnlyWhatNoYoungCheckCovers(t *testing.T) {
 				t.Errorf("the oldest check is said to be %v old", n.next.Oldest())
 			}
 		})
+	}
+}
+
+// Under the crash rule a piece has the same root in a file of any size, but its part of the digest has another form if it is the whole file.
+func TestACheckIsNotHandedOnWithAPartOfAnotherForm(t *testing.T) {
+	data := make([]byte, versionPiece)
+	whole, first := digest.PartOf(versionPiece, 0, data), digest.PartOf(2*versionPiece, 0, data)
+	for size, parts := range map[int][2]digest.Part{versionPiece: {first, whole}, 2 * versionPiece: {whole, first}} {
+		v := newVersion(t, nil, t.TempDir(), [][]byte{make([]byte, size)})
+		defer v.Close()
+		if v.acceptUnread(0, piece{pass: 1}, ownHashes{v.roots[0], parts[0]}) {
+			t.Errorf("a file of %d bytes has taken the part of another", size)
+		} else if !v.acceptUnread(0, piece{pass: 1}, ownHashes{v.roots[0], parts[1]}) {
+			t.Errorf("a file of %d bytes has refused its own part", size)
+		}
 	}
 }

@@ -58,7 +58,6 @@ func (c *Checker) inherit(index int, was piece, buf []byte) bool {
 	if from.published == nil || tried || was.replaced {
 		return false
 	}
-	want, _ := c.Disk.SyncedRoot(index) // no voucher has the zero root
 	extents := slices.Collect(c.Layout.Extents(index))
 	vouchers, lacking := make([]voucher, len(extents)), []int(nil)
 	for nth, e := range extents {
@@ -80,35 +79,20 @@ func (c *Checker) inherit(index int, was piece, buf []byte) bool {
 		vouchers[nth] = voucher{piece{at: at}, c.ExtentRoot(e, data), digest.PartOf(int64(e.Size), 0, data)}
 	}
 	var roots []dataset.Hash
-	var part digest.Part
+	var own ownHashes
 	for _, v := range vouchers {
-		roots, part, at = append(roots, v.root), append(part, v.part...), min(at, v.at)
+		roots, own.part, at = append(roots, v.root), append(own.part, v.part...), min(at, v.at)
 	}
-	pack, whole := c.Layout.Piece(index).Pack, !slices.ContainsFunc(vouchers, func(v voucher) bool { return v.part == nil })
-	if pack && c.JoinRoots(roots) != want || !pack && roots[0] != want || !whole && !u.kept {
-		return false
+	if slices.ContainsFunc(vouchers, func(v voucher) bool { return v.part == nil }) {
+		if own.part = nil; !u.kept {
+			return false
+		}
 	}
-	if was.part == 0 && whole {
-		was.part = c.parts.put(part)
+	was.at, was.pass, was.head, was.tail = at, 0, vouchers[0].head, vouchers[0].tail
+	if own.root = roots[0]; c.Layout.Piece(index).Pack {
+		own.root, was.members = c.JoinRoots(roots), c.keepMembers(roots)
 	}
-	if was.at, was.head, was.tail = at, vouchers[0].head, vouchers[0].tail; pack {
-		was.members = c.keepMembers(roots)
-	}
-	was.pass = 0
-	return c.acceptUnread(index, was, true)
-}
-
-// acceptUnread marks a piece as checked that has not been read whole, unless it has changed since it was claimed, or a neighbour's write has changed its edge.
-func (c *Checker) acceptUnread(index int, as piece, inherited bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p := &c.pieces[index]
-	if p.turn != as.turn || inherited && c.earlier.published == nil || p.seenHead != 0 && p.seenHead != as.head || p.seenTail != 0 && p.seenTail != as.tail {
-		return false
-	}
-	p.part, p.members, p.at, p.pass, p.head, p.tail = as.part, as.members, as.at, as.pass, as.head, as.tail
-	c.set(index, checked)
-	return true
+	return c.acceptUnread(index, was, own)
 }
 
 // keepMembers spools the roots of a pack's files, since the next job may put those in other packs.

@@ -32,6 +32,10 @@ type Look struct {
 type patch struct {
 	Look   // without its bytes
 	ranges []patched
+
+	// This node has computed one of these for the patched piece.
+	root dataset.Hash
+	part place
 }
 
 type patched struct {
@@ -123,21 +127,22 @@ func (c *Checker) Writing(index int) (first bool) {
 }
 
 // Patched is Stored for the first write to a piece, if that has written only some ranges of the file, and data has the look's bytes everywhere else.
-func (c *Checker) Patched(l *Look, data []byte, part digest.Part, ranges []disk.Span) {
-	c.notePatch(l, data, ranges)
+// This node has computed root from data.
+func (c *Checker) Patched(l *Look, data []byte, root dataset.Hash, part digest.Part, ranges []disk.Span) {
+	c.notePatch(patch{Look: *l, root: root}, data, ranges)
 	c.Stored(l.index, data, part)
 }
 
 // PatchedUnread is Patched for data that has the piece's bytes only in those ranges. The piece is then held unread, as after InPlace.
+// This node has derived part from what Remembered returned. Unless that part proves the piece's root, the pass reads the whole piece.
 func (c *Checker) PatchedUnread(l *Look, data []byte, part digest.Part, ranges []disk.Span) {
-	c.notePatch(l, data, ranges)
-	at := c.parts.put(part)
+	c.notePatch(patch{Look: *l, part: c.parts.put(part)}, data, ranges)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := &c.pieces[l.index]
 	if u := &c.units[p.unit]; p.present {
 		c.drop(l.index)
-	} else if p.part = at; u.guard != watched {
+	} else if u.guard != watched {
 		c.unguard(u)
 	}
 	p.tried, p.unseen, c.anyUnseen = true, true, true
@@ -145,9 +150,9 @@ func (c *Checker) PatchedUnread(l *Look, data []byte, part digest.Part, ranges [
 	c.setPresent(l.index, true)
 }
 
-func (c *Checker) notePatch(l *Look, data []byte, ranges []disk.Span) {
-	at, block := c.Layout.Piece(l.index), int64(disk.DirectBlock)
-	p, worth := patch{Look: *l}, l.counts && !c.hashedBySpan(l.index)
+func (c *Checker) notePatch(p patch, data []byte, ranges []disk.Span) {
+	at, block := c.Layout.Piece(p.index), int64(disk.DirectBlock)
+	worth := p.counts && !c.hashedBySpan(p.index)
 	p.Bytes = nil
 	// A write to a block that the piece shares must be seen from both sides, as only the check of the whole piece does.
 	from, to := (at.Offset+block-1)/block*block, (at.Offset+int64(at.Size))/block*block
@@ -160,7 +165,7 @@ func (c *Checker) notePatch(l *Look, data []byte, ranges []disk.Span) {
 	// A disk takes about as long for each request as for 64 KiB.
 	if worth && len(ranges) <= at.Size>>16+1 {
 		c.mu.Lock()
-		c.patches[l.index] = p
+		c.patches[p.index] = p
 		c.mu.Unlock()
 	}
 }
@@ -170,7 +175,7 @@ func (c *Checker) notePatch(l *Look, data []byte, ranges []disk.Span) {
 func (c *Checker) checkPatch(index int, was piece, buf []byte, bytes *int64) bool {
 	c.mu.Lock()
 	p, ok := c.patches[index]
-	ok = ok && was.present && was.part != 0 && !was.replaced && p.unguarding == c.units[was.unit].unguardings &&
+	ok = ok && was.present && (was.part != 0 || p.part != 0) && !was.replaced && p.unguarding == c.units[was.unit].unguardings &&
 		(p.as.pass == c.passes || c.History.clock.now()-p.as.at < c.History.Fresh/8*7)
 	if was.present {
 		delete(c.patches, index)
@@ -187,5 +192,9 @@ func (c *Checker) checkPatch(index int, was piece, buf []byte, bytes *int64) boo
 		}
 	}
 	was.at, was.pass, was.head, was.tail = p.as.at, p.as.pass, p.as.head, p.as.tail
-	return c.acceptUnread(index, was, p.as.pass == 0)
+	own := ownHashes{root: p.root}
+	if part, ok := c.parts.get(p.part, nil); ok {
+		own.part, was.part = part, p.part
+	}
+	return c.acceptUnread(index, was, own)
 }

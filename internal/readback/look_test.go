@@ -46,7 +46,7 @@ func (p *patching) patch(lost bool) {
 			}
 		}
 		if must(p.t, p.WriteRanges(store.Piece{Index: piece, Root: rootOf(data), Settled: true}, data, ranges)); piece == patchedPiece {
-			p.Patched(p.look, data, nil, spans)
+			p.Patched(p.look, data, rootOf(data), nil, spans)
 		} else {
 			p.InPlace(piece)
 		}

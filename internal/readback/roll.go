@@ -67,11 +67,24 @@ func (c *Checker) renew(index int, buf []byte, excused func() bool) (wrong bool,
 			wrong = !excused() && (page || c.reject(index, s.was[0]))
 			return
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if !page && c.pieces[index].turn == s.was[0].turn {
-			c.pieces[index].at = at
+		if !page {
+			c.noteRenewed(index, s.was[0], at)
 		}
 	})
 	return wrong, worked
+}
+
+// noteRenewed follows a read that has found a piece right, unless the piece has changed since.
+//
+// The read went by the file's name. If the file has been rewritten or replaced since it was marked, its clones and other links
+// have blocks that the read did not see. The piece then has no check to hand on to them.
+func (c *Checker) noteRenewed(index int, was piece, at moment) {
+	sameFiles := c.marksStand(&c.units[was.unit])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pieces[index].turn != was.turn {
+		return
+	} else if c.pieces[index].at = at; !sameFiles && c.record != nil { // with no record a repair is under way, whose pass looks at the marks
+		c.set(index, unchecked)
+	}
 }

@@ -44,7 +44,7 @@ func (s *State) countEndorsers() {
 // checksums have matched, so it replaces a root that rests on one read, unless this node's checksum has matched too.
 func (s *State) learnEndorsed(i int, root dataset.Hash) {
 	if s.Attested() && s.sure.Has(i) && s.truth[i] != root {
-		if s.fileOf(i).verdict == match {
+		if s.fileOf(i).rootsMatched() {
 			return
 		}
 		s.confirmed.Remove(i)

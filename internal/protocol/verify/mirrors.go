@@ -16,7 +16,7 @@ func (v *View) TrustedMirror() int64 {
 // HoldingFor is Holding for a visitor with this TrustedMirror.
 func (v *View) HoldingFor(i int, mirror int64) wire.Holding {
 	h := v.Holding(i)
-	h.Sure = h.Sure && (mirror == 0 || mirror == v.Job.Mirror() || v.fileOf(i).verdict == match)
+	h.Sure = h.Sure && (mirror == 0 || mirror == v.Job.Mirror() || v.fileOf(i).rootsMatched())
 	return h
 }
 

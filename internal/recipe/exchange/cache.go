@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 
+	"mete/internal/dataset"
 	"mete/internal/scratch"
 	"mete/internal/wire"
 )
@@ -29,11 +30,11 @@ type key struct {
 	form  form
 }
 
-// An entry is for one version of a piece, so that a forgery's recipe does not outlive it.
+// An entry is for one version of a piece. It has the whole root, since a forgery can be made to have a given wire.Check.
 type entry struct {
-	check wire.Check
-	at    int64 // the head when it was written
-	size  int
+	root dataset.Hash
+	at   int64 // the head when it was written
+	size int
 }
 
 func newCache(folder string, room int64, pieces int) *cache {
@@ -41,22 +42,22 @@ func newCache(folder string, room int64, pieces int) *cache {
 }
 
 // find returns a recipe, or nil; and whether that is the last word.
-func (s *cache) find(k key, check wire.Check) (recipe *io.SectionReader, known bool) {
+func (s *cache) find(k key, root dataset.Hash) (recipe *io.SectionReader, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.useless[k.piece][k.form-1] == check {
+	if s.useless[k.piece][k.form-1] == wire.CheckOf(root) {
 		return nil, true
 	}
 	e, ok := s.entries[k]
-	if !ok || e.check != check || s.head-e.at > s.room*3/4 { // the rest is its time to get out
+	if !ok || e.root != root || s.head-e.at > s.room*3/4 { // the rest is its time to get out
 		return nil, false
 	}
 	return io.NewSectionReader(s.ring, e.at%s.room, int64(e.size)), true
 }
 
 // keep caches a recipe. If it is nil, or the disk will not have it, the piece is to go in another form.
-func (s *cache) keep(k key, check wire.Check, recipe []byte) {
-	e := entry{check: check}
+func (s *cache) keep(k key, root dataset.Hash, recipe []byte) {
+	e := entry{root: root}
 	if ring, at := s.reserve(len(recipe)); ring != nil {
 		if _, err := ring.WriteAt(recipe, at%s.room); err == nil {
 			e.at, e.size = at, len(recipe)
@@ -64,7 +65,7 @@ func (s *cache) keep(k key, check wire.Check, recipe []byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.useless[k.piece][k.form-1] = check; e.size > 0 {
+	if s.useless[k.piece][k.form-1] = wire.CheckOf(root); e.size > 0 {
 		s.useless[k.piece][k.form-1], s.entries[k] = wire.Check{}, e
 	}
 }

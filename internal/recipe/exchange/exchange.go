@@ -4,7 +4,7 @@
 // a piece, and is handed its bytes and their root. Visits carry only raw pieces.
 //
 // Whoever first serves a piece encodes it. Those who receive it keep the recipe, and pass that
-// on. Peers do not tell each other which old copy they have. A recipe is simply tried; if it does
+// on if their core has stored the piece that it gave. Peers do not tell each other which old copy they have. A recipe is simply tried; if it does
 // not give the right root the receiver says Redo, blames nobody, and is sent the next plainer form.
 //
 //	exchange.go  receiving
@@ -38,6 +38,8 @@ type Config struct {
 	Job *job.Job
 	// ReadPiece fills buf from an offset in a piece of the new copy.
 	ReadPiece func(piece, offset int, buf []byte) error
+	// Root returns the root of the bytes that the new copy has for a piece, or zero if it has none.
+	Root func(piece int) dataset.Hash
 	// InPlace, if not nil, returns the roots of a piece's extents that are as in the previous version, and lie in the new copy already; see depot.InPlace.
 	InPlace func(piece int) []dataset.Hash
 	// Last, if not nil, returns what the previous version has in a piece's own place, or nil. The job must read that anyway.
@@ -74,6 +76,7 @@ type Totals struct {
 type Exchange struct {
 	job       *job.Job
 	readPiece func(int, int, []byte) error
+	root      func(int) dataset.Hash
 	last      func(int) []byte
 	inPlace   func(int) []dataset.Hash
 	unread    func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
@@ -106,7 +109,7 @@ func New(cfg Config) *Exchange {
 	cores := runtime.GOMAXPROCS(0)
 	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
 	pace := compressPerCore * max(cores/4, 1)
-	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
+	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, root: cfg.Root, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	if x.inPlace, x.last, x.unread = cfg.InPlace, cfg.Last, cfg.Unread; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
@@ -158,16 +161,6 @@ func (x *Exchange) up(id step.LinkID, baseless bool) {
 	defer x.mu.Unlock()
 	if x.job.Layout.PieceSize() <= recipe.MaxPiece {
 		x.links[id] = &link{pieces: x.job.Layout.Pieces(), baseless: baseless}
-	}
-}
-
-// Distrust keeps a neighbour's recipes from being passed on. It follows Up.
-//
-// The cache knows a piece only by its wire.Check, which a forgery can be made to match. That does no harm where
-// each receiver judges the whole root, but members that trust each other would take such a recipe on this peer's word.
-func (x *Exchange) Distrust(id step.LinkID) {
-	if l := x.link(id); l != nil {
-		l.distrusted.Store(true)
 	}
 }
 
@@ -227,7 +220,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 			e.Wasted = int(l.wasted.Swap(0))
 		}
 		if e.Copy.Intact() && !recipe.Compressible(m.Data) {
-			x.cache.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
+			x.cache.keep(key{m.Index, compressed}, e.Copy.Root(), nil) // so that it need not be read to find that out
 		}
 	}
 	core(e)
@@ -280,7 +273,7 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		return false
 	} else if isBlocks {
 		var done func()
-		unread, done, err = x.decodeBlocks(l, b, m.Index, d.piece, blocks)
+		unread, done, err = x.decodeBlocks(b, m.Index, d.piece, blocks)
 		copied -= len(blocks.Changed) * digest.BlockSize
 		defer done()
 	} else if unread = x.unmoved(m.Index, m.Check); unread == nil || !d.IsUnmoved(m.Data, at.Offset, at.Size) { // the sender has compared the bytes
@@ -299,7 +292,7 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 	} else {
 		e = step.Receive(x.job, id, p)
 	}
-	if !e.Copy.Intact() {
+	if !e.Copy.Intact() || isBlocks && e.Copy.Root() != blocks.Root {
 		return false
 	}
 	if b != nil {
@@ -307,8 +300,9 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 			b.stay(at)
 		}
 	}
-	if !l.distrusted.Load() && (at.Pack || isBlocks || unread == nil) { // or else it has not been tried
-		x.cache.keep(key{m.Index, form}, m.Check, m.Data)
+	// The recipe is kept under the root that it gave here, so it is served only if the core stores that root.
+	if tried := at.Pack || isBlocks || unread == nil; tried && x.root(m.Index) == (dataset.Hash{}) {
+		x.cache.keep(key{m.Index, form}, e.Copy.Root(), m.Data)
 	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
 	e.Wire, e.Wasted = len(m.Data), int(l.wasted.Swap(0))

@@ -61,6 +61,7 @@ func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 	p := &peer{t: t, id: lastID, disk: make([]byte, size)}
 	copy(p.disk, held)
 	p.Exchange = New(Config{Job: j, Folder: t.TempDir(), Room: room,
+		Root: func(i int) dataset.Hash { return p.root(i) },
 		ReadPiece: func(i, offset int, buf []byte) error {
 			p.diskReads++
 			copy(buf, p.piece(i)[offset:])
@@ -78,6 +79,14 @@ func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 
 func (p *peer) piece(i int) []byte     { return p.disk[i*pieceSize:][:pieceSize] }
 func (p *peer) check(i int) wire.Check { return wire.CheckOf(p.job.Root(i, p.piece(i))) }
+
+// root is zero for a piece that the peer lacks.
+func (p *peer) root(i int) (root dataset.Hash) {
+	if !bytes.Equal(p.piece(i), make([]byte, pieceSize)) {
+		root = p.job.Root(i, p.piece(i))
+	}
+	return root
+}
 
 func (p *peer) core(e step.Event) {
 	r := e.(step.Received)
@@ -269,5 +278,30 @@ func TestALiarGetsTwoTriesForEachRequest(t *testing.T) {
 	}
 	if e.back.sent != 2 {
 		t.Errorf("it served %d pieces", e.back.sent)
+	}
+}
+
+// A recipe is passed on only for the whole root that the core has stored, whatever its Check.
+func TestARelayPassesOnNoRecipeForBytesThatItHasNotStored(t *testing.T) {
+	truth := letters(1, pieces*pieceSize)
+	for name, late := range map[string]bool{"before the true piece": false, "after it": true} {
+		liar, relay := newPeer(t, nil, letters(2, len(truth)), ample), newPeer(t, nil, nil, ample)
+		forged := relay.job.Root(0, liar.piece(0))
+		stored := forged
+		stored[len(wire.Check{})]++ // the same Check
+		var held dataset.Hash
+		if relay.Exchange.root = func(int) dataset.Hash { return held }; late {
+			held = stored
+		}
+		e := connect(liar, relay)
+		e.ask(0)
+		e.Serve(0, pieceSize, liar.check(0))
+		held = stored
+		copy(relay.disk, truth)
+		if relay.Up(0); len(relay.heard) != 1 || relay.heard[0].Wire == 0 {
+			t.Fatalf("%s: no recipe was decoded", name)
+		} else if relay.Encode(0, 0, liar.check(0)) != nil {
+			t.Errorf("%s: the relay passes on the forgery", name)
+		}
 	}
 }

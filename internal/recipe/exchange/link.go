@@ -20,8 +20,7 @@ type link struct {
 	baseless bool // the neighbour may not learn what the previous version holds
 	pace     gauge
 
-	distrusted atomic.Bool  // see Exchange.Distrust
-	wasted     atomic.Int64 // see step.Received
+	wasted atomic.Int64 // see step.Received
 
 	mu      sync.Mutex
 	decodes []uint8    // per piece: how many more recipes the neighbour may send for it

@@ -61,17 +61,20 @@ type encoder struct {
 
 // Encode returns the recipe to send for a piece on a link, or nil to send it raw.
 func (x *Exchange) Encode(id step.LinkID, piece int, check wire.Check) *io.SectionReader {
-	l := x.link(id)
+	l, root := x.link(id), x.root(piece)
 	if l == nil {
 		return nil
 	}
 	var r *io.SectionReader
 	f, size := l.accepts(piece), x.job.Layout.Piece(piece).Size
+	if wire.CheckOf(root) != check { // the piece has been dropped or replaced since it was asked for
+		f = raw
+	}
 	for ; f > raw; f-- {
 		if f == compressed && x.pace.fast() && l.pace.fast() {
 			continue
 		}
-		if r = x.recipe(key{piece, f}, check); r != nil {
+		if r = x.recipe(key{piece, f}, root); r != nil {
 			size = int(r.Size())
 			break
 		}
@@ -83,8 +86,8 @@ func (x *Exchange) Encode(id step.LinkID, piece int, check wire.Check) *io.Secti
 }
 
 // recipe takes a recipe from the cache, or makes it. It returns nil if there is none to be had.
-func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
-	if r, known := x.cache.find(k, check); known {
+func (x *Exchange) recipe(k key, root dataset.Hash) *io.SectionReader {
+	if r, known := x.cache.find(k, root); known {
 		return r
 	}
 	var b *base
@@ -97,10 +100,10 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 	turn := &x.encoding[k.piece%len(x.encoding)]
 	turn.Lock()
 	defer turn.Unlock()
-	if _, known := x.cache.find(k, check); !known {
-		x.encode(k, check, b)
+	if _, known := x.cache.find(k, root); !known {
+		x.encode(k, root, b)
 	}
-	r, _ := x.cache.find(k, check)
+	r, _ := x.cache.find(k, root)
 	return r
 }
 
@@ -140,7 +143,7 @@ func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
 	defer turn.Unlock()
 	e := <-x.encoders
 	defer func() { x.encoders <- e }()
-	at, k, check := x.job.Layout.Piece(piece), key{piece, delta}, wire.CheckOf(root)
+	at, k := x.job.Layout.Piece(piece), key{piece, delta}
 	if last != nil {
 		var made []byte
 		if x.unread != nil && provesBlocks(x.job, piece) {
@@ -151,14 +154,14 @@ func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
 		}
 		if made != nil {
 			b.stay(at)
-			x.cache.keep(k, check, made)
+			x.cache.keep(k, root, made)
 			return
 		}
 	}
 	if !b.luck.worthTrying() {
-		x.cache.keep(k, check, nil)
+		x.cache.keep(k, root, nil)
 	} else if made, final := e.delta(data, at, b); final {
-		x.cache.keep(k, check, made)
+		x.cache.keep(k, root, made)
 	}
 }
 
@@ -179,11 +182,11 @@ func (e *encoder) delta(data []byte, at dataset.Piece, b *base) (made []byte, fi
 }
 
 // encode caches a recipe, or the word that none is worth having, unless a later try may do better.
-func (x *Exchange) encode(k key, check wire.Check, b *base) {
+func (x *Exchange) encode(k key, root dataset.Hash, b *base) {
 	at := x.job.Layout.Piece(k.piece)
-	unmoved := b != nil && x.unmoved(k.piece, check) != nil
+	unmoved := b != nil && slices.Equal(x.inPlace(k.piece), []dataset.Hash{root})
 	if b != nil && !unmoved && !b.luck.worthTrying() {
-		x.cache.keep(k, check, nil)
+		x.cache.keep(k, root, nil)
 		return
 	}
 	if k.form == compressed && !x.compressing.AllowN(time.Now(), at.Size) {
@@ -193,11 +196,11 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	defer func() { x.encoders <- e }()
 	e.piece = slices.Grow(e.piece[:0], at.Size)[:at.Size]
 	if unmoved {
-		x.cache.keep(k, check, e.Unmoved(e.piece, at.Offset))
+		x.cache.keep(k, root, e.Unmoved(e.piece, at.Offset))
 		return
 	} else if k.form == delta && at.Pack {
-		if made, root, err := x.encodePack(e, k.piece); err == nil && (made == nil || wire.CheckOf(root) == check) {
-			x.cache.keep(k, check, made)
+		if made, read, err := x.encodePack(e, k.piece); err == nil && (made == nil || read == root) {
+			x.cache.keep(k, root, made)
 		}
 		return
 	} else if x.readPiece(k.piece, 0, e.piece) != nil {
@@ -213,7 +216,7 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 		made = e.Compress(e.piece)
 	}
 	// A rotten piece goes raw, for the receiver to complain of. Its recipe would outlive the repair.
-	if made == nil || wire.CheckOf(x.job.Root(k.piece, e.piece)) == check {
-		x.cache.keep(k, check, made)
+	if made == nil || x.job.Root(k.piece, e.piece) == root {
+		x.cache.keep(k, root, made)
 	}
 }
