@@ -4,17 +4,27 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // readConfig reads and checks the config file. It returns the settings for the command at path, and the tables of datasets.
 func readConfig(root *cobra.Command, name string, path []string) (general layer, tables map[string]layer, err error) {
 	origin := "--config " + name
 	var section map[string]any
-	if _, err := toml.DecodeFile(name, &section); err != nil {
+	text, err := os.ReadFile(name)
+	if err == nil {
+		err = toml.Unmarshal(text, &section)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", origin, err)
+	} else if err := checkSpelling(root, string(text), section); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", origin, err)
 	}
 	if tables, err = datasetTables(section); err == nil {
@@ -91,7 +101,38 @@ func checkSection(cmd *cobra.Command, section map[string]any) error {
 	return nil
 }
 
+// checkSpelling refuses a number that stands for text, such as a name or a path, unless it is a whole one in its plainest form.
+// TOML keeps only a number's value, so 1.10 would become 1.1, and 1_10 would become 110.
+func checkSpelling(root *cobra.Command, text string, section map[string]any) error {
+	for _, key := range slices.Sorted(maps.Keys(section)) {
+		respelt := false
+		switch value := section[key].(type) {
+		case map[string]any:
+			if err := checkSpelling(root, text, value); err != nil {
+				return err
+			}
+		case float64:
+			respelt = true
+		case int64:
+			respelt = regexp.MustCompile(`(^|[^\w-])` + regexp.QuoteMeta(key) + `["']?\s*=\s*(\+|-0|0[xob]|-?\d+_)`).MatchString(text)
+		}
+		if respelt && anyFlag(root, key, takesText) {
+			return fmt.Errorf("%q takes text, so put its value in quotes", key)
+		}
+	}
+	return nil
+}
+
+func takesText(f *pflag.Flag) bool {
+	return strings.HasPrefix(f.Value.Type(), "string") || f.Value.Type() == new(datasetFlag).Type()
+}
+
 func hasFlag(cmd *cobra.Command, name string) bool {
-	return cmd.Flags().Lookup(name) != nil ||
-		slices.ContainsFunc(cmd.Commands(), func(sub *cobra.Command) bool { return hasFlag(sub, name) })
+	return anyFlag(cmd, name, func(*pflag.Flag) bool { return true })
+}
+
+// anyFlag reports whether a command, or any under it, has a flag of this name that passes the test.
+func anyFlag(cmd *cobra.Command, name string, test func(*pflag.Flag) bool) bool {
+	f := cmd.Flags().Lookup(name)
+	return f != nil && test(f) || slices.ContainsFunc(cmd.Commands(), func(sub *cobra.Command) bool { return anyFlag(sub, name, test) })
 }

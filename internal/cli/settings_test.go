@@ -51,6 +51,24 @@ func TestASettingForOneCommandLeavesAnotherAlone(t *testing.T) {
 	}
 }
 
+func TestTextInASettingsFileKeepsItsSpellingOrIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		`release = "1.10"`: "1.10", "release = 20270109": "20270109", "release = '1_10'\nmembers = 1_000\nbeta = 0.30": "1_10",
+		"release = 1.10": "", "release = 3.0": "", "release = 1e3": "", "release = 1_10": "", "'release'=0x10": "", "release = +7": "",
+		"[get]\nrelease = 1.10": "", "get.release = 1_10": "", "[publish]\nas = 2.0": "", "include = 1.10": "",
+		"[dataset.a]\nurl = 'u'\nout = 'o'\nrelease = 1.10": "",
+	} {
+		name := filepath.Join(t.TempDir(), "mete.toml")
+		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		general, _, err := readConfig(Root(), name, []string{"get"})
+		if got := strings.Join(general["release"].Values, ""); got != want || want == "" && (err == nil || !strings.Contains(err.Error(), "quotes")) {
+			t.Errorf("%q gives the release %q: %v", text, got, err)
+		}
+	}
+}
+
 // A new flag that takes another kind of value than its namesake belongs in homonyms.
 func TestFlagsThatShareAVariableShareAType(t *testing.T) {
 	t.Parallel()
