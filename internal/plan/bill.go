@@ -123,8 +123,16 @@ func (q Question) idleDay() Bill {
 	}
 	a.add(lists, watching*day/float64(pace.Round(lists)))
 	a.add(files, watching*day/float64(pace.Round(files)))
-	return q.Prices.price(q.bill(a, q.nodes()))
+	b := q.bill(a, q.nodes())
+	if q.Release { // each check reads the pointer
+		checks, size := round(day/float64(pace.Signs())*float64(q.nodes())), int64(max(q.ChunkSize, 1))
+		b.Asks, b.Reads, b.Chunks = b.Asks-checks, checks, checks*((pointerBytes+size-1)/size)
+	}
+	return q.Prices.price(b)
 }
+
+// pointerBytes is about the size of a repository's pointer outside a roll-out.
+const pointerBytes = 800
 
 // downloadPart is how much the usual S3 clients ask for at a time.
 const downloadPart = 8 << 20

@@ -29,3 +29,12 @@ func TestALargeFleetIsWarnedOfListingALargeTree(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleAgentsOfARepositoryPayForEachCheckOfItsPointer(t *testing.T) {
+	for release, want := range map[bool]int64{false: 0, true: 800 * 24 * 60} {
+		q := Question{Release: release, Peers: 800, Every: time.Minute, ChunkSize: 10_000}
+		if b := q.idleDay(); b.Chunks != want || b.Reads+b.Asks != 800*24*60 {
+			t.Errorf("with a repository (%t), an idle day takes %d chunks and %d requests", release, b.Chunks, b.Reads+b.Asks)
+		}
+	}
+}
