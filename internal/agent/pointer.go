@@ -11,14 +11,12 @@ import (
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/doubt"
 	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/node"
 	"mete/internal/repo"
 	"mete/internal/resolve"
 	"mete/internal/source"
-	"mete/internal/state"
 	"mete/internal/status"
 	"mete/internal/watch"
 )
@@ -58,64 +56,43 @@ func (n namedRelease) same(o namedRelease) bool {
 	return n == o
 }
 
-// pointerNote has the latest pointer that each repository has served, by its address.
-var pointerNote = state.Gob[map[string]repo.Pointer]("note-pointers")
-
-// pointers is what the main loop remembers of a repository.
+// pointers is what the agent remembers of a repository.
 type pointers struct {
-	latest    *repo.Pointer
-	tookOlder bool                   // --allow old-pointer has been used up
+	order     resolve.PointerOrder
 	servedOld atomic.Pointer[string] // the warning, while the vault serves an older pointer
 }
 
 func (p *pointers) oldWarning() string { return *cmp.Or(p.servedOld.Load(), new("")) }
 
-// pointer makes one attempt to read the pointer. It returns the latest that it has ever seen, since a cache may serve an older one.
-func (a *agent) pointer(ctx context.Context, r repo.Reader) (*repo.Pointer, error) {
-	p, err := r.Pointer(ctx)
-	if err != nil {
-		return nil, err
-	}
+// keepingOrder returns a reader that goes by the latest pointer that this agent's folder has followed, since a cache may serve an older one.
+func (a *agent) keepingOrder(r repo.Reader, name string) repo.Reader {
 	known := &a.pointers
-	if known.latest == nil {
-		noted, err := pointerNote.ReadIfAny(a.versions.locked())
-		if err != nil {
+	if known.order.Address = a.Address; name == repo.Current {
+		known.order.Home = a.versions.locked()
+	}
+	r.Admit = func(served *repo.Pointer) (*repo.Pointer, error) {
+		p, err := known.order.Admit(served, a.terms.Allow)
+		if errors.Is(err, resolve.ErrOldPointer) {
+			if known.servedOld.Swap(new(err.Error())) == nil {
+				a.Log.Warn(err.Error(), "served", served.Serial, "following", p.Serial)
+			}
+			return p, nil
+		} else if err != nil {
 			return nil, err
+		} else if err := known.order.Note(); err != nil { // a full disk must not keep a sync from making room
+			a.Log.Warn(err.Error())
 		}
-		known.latest = new(noted[a.Address])
+		known.servedOld.Store(nil)
+		return p, nil
 	}
-	if p.Serial < known.latest.Serial && p.Serial > 0 && a.terms.Allow.Has(doubt.OldPointer) && !known.tookOlder {
-		known.tookOlder = true
-	} else if p.Serial < known.latest.Serial {
-		why := doubt.OldPointer.Refuse(errors.New("the vault serves an older pointer than it has before, as a cache may, so the agent goes by the later one")).Error()
-		if known.servedOld.Swap(&why) == nil {
-			a.Log.Warn(why, "served", p.Serial, "seen", known.latest.Serial)
-		}
-		return known.latest, nil
-	}
-	if p.Serial != known.latest.Serial {
-		noted, _ := pointerNote.Read(a.versions.locked())
-		if noted == nil {
-			noted = map[string]repo.Pointer{}
-		}
-		noted[a.Address] = *p
-		if err := pointerNote.Write(a.versions.locked(), noted); err != nil { // a full disk must not keep a sync from making room
-			a.Log.Warn("could not note the pointer, so after a restart a cache could take this node back", "err", err)
-		}
-	}
-	known.latest = p
-	known.servedOld.Store(nil)
-	return p, nil
+	return r
 }
 
 // A pointerSign lets a watcher check the pointer, as the page manifestSign.
-type pointerSign struct {
-	*agent
-	repo repo.Reader
-}
+type pointerSign struct{ repo.Reader }
 
 func (s pointerSign) Peek(ctx context.Context, _ source.Page) (dataset.Hash, error) {
-	p, err := s.pointer(ctx, s.repo)
+	p, err := s.Pointer(ctx)
 	if source.Fatal(err) { // it counts as absent, and the look says why
 		return dataset.Hash{}, nil
 	} else if err != nil {
@@ -134,9 +111,9 @@ func signOf(p *repo.Pointer) dataset.Hash {
 
 // listRelease is list for a repository. It reads the pointer, and the seal of the release that is due.
 func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, name string) error {
-	sign := manifestSign
+	r, sign := a.keepingOrder(r, name), manifestSign
 	err := source.Retry(ctx, a.retrying, func() error {
-		p, err := a.pointer(ctx, r)
+		p, err := r.Pointer(ctx)
 		if err != nil {
 			return err
 		} else if sign.Sum = signOf(p); name == repo.Current && p.Named() != nil {
@@ -146,7 +123,7 @@ func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, 
 		}
 		return err
 	})
-	a.setWatcher(watch.New(pointerSign{a, r}, a.pace(), []source.Page{sign}, nil, time.Now()))
+	a.setWatcher(watch.New(pointerSign{r}, a.pace(), []source.Page{sign}, nil, time.Now()))
 	if err != nil {
 		return err
 	} else if err := a.versions.checkName(s.named.Release); err != nil {

@@ -266,7 +266,7 @@ func (a *agent) heed(ctx context.Context, h hint) {
 		a.ordered = ordered
 		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false
-			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() || a.pointers.latest != nil { // a file may reach that peer first, and its check is free
+			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() || a.terms.Manifests.Release != nil { // a file may reach that peer first, and its check is free
 				a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
 			}
 		} else if ordered { // an order vouches for the vault as it is now, and not for what a later look may find

@@ -39,7 +39,7 @@ var kinds = []description{
 	{Mirror, "if no mirror or cache is ever behind the index", "copy files that have no hash from a mirror that may be behind"},
 	{OutwardLinks, "if the seal was made with --copy-unsafe-links", "follow a link out of a path's tree to a file that the manifest names"},
 	{HangUp, "if the server is meant to hang up on this name", "count it as a denial when a web server hangs up on a name that starts with a dot"},
-	{OldPointer, "if the repository was restored from a backup", "let an agent follow, once, a repository's pointer that is older than one it has seen"},
+	{OldPointer, "if the repository was restored from a backup, or is another repository", "follow, once, a repository's pointer that is older than one which the output has followed"},
 }
 
 // index returns the kind's place in kinds, or -1.

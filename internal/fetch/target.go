@@ -37,6 +37,9 @@ func (t target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error 
 
 func (t target) Begin(peer node.Config, inherited replica.Imported) error {
 	inherited.WarnOfStrays(peer.Log)
+	if err := t.pointers.Note(); err != nil { // a copy that is in place needs no room, and is served on a full disk
+		peer.Log.Warn(err.Error())
+	}
 	if peer.StoredAs != peer.Job {
 		return nil
 	}

@@ -3,6 +3,7 @@ package fleettest_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -108,11 +109,67 @@ func TestAGetSeesThePointerPastACacheAndNeverLists(t *testing.T) {
 						vault.ServeHTTP(w, r)
 					}
 				})
-				f.Peers.Get()
+				var flags []string
+				if mindsQuery {
+					f.Peers.Get("--release", "current")
+					f.Peers.AwaitFailure("add --trust-cache")
+					flags = append(flags, "--trust-cache")
+				}
+				f.Peers.Get(flags...)
 				f.Peers.AwaitFailure("add --release current")
 				for release, name := range map[string]string{"current": "tue", "mon": "mon"} {
-					f.Peers.Get("--release", release)
+					f.Peers.Get(append(flags, "--release", release)...)
 					p.await(f.Peers, name)
+				}
+			})
+		})
+	}
+}
+
+// The release "bad" has been withdrawn, but the pointer from before that is still served.
+func TestAGetNeverFollowsAStalePointer(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, refusal  string
+		hasFollowed   bool
+		refusesAQuery bool
+	}{
+		"it has followed a later one":        {refusal: "--allow old-pointer", hasFollowed: true},
+		"a cache gives its age":              {age: "600", refusal: "served by a cache"},
+		"the vault is down behind its cache": {refusesAQuery: true, refusal: "only where a cache may answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleettest.Run(t, 1, func(f *fleettest.Fleet) {
+				p := newPublisher(f)
+				for _, name := range []string{"good", "bad"} {
+					f.WriteFile("ref/notes", []byte(name))
+					p.publish(name)
+				}
+				old, err := os.ReadFile(filepath.Join(p.repository(), repo.PointerName))
+				f.Must(err)
+				f.Mete("release", p.repository(), "good")
+				if c.hasFollowed {
+					f.Peers.Get("--release", "current")
+					p.await(f.Peers, "good")
+				}
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					if w.Header().Set("Age", c.age); !strings.HasSuffix(r.URL.Path, repo.PointerName) {
+						vault.ServeHTTP(w, r)
+					} else if c.refusesAQuery && r.URL.RawQuery != "" {
+						w.WriteHeader(http.StatusForbidden)
+					} else {
+						w.Write(old)
+					}
+				})
+				f.Peers.Get("--release", "current")
+				f.Peers.Await(c.refusal)
+				if f.Peers.AwaitExit(1); !c.hasFollowed {
+					return
+				} else if text, _ := os.ReadFile(filepath.Join(f.Peers[0].Out, "notes")); string(text) != "good" {
+					f.Fatalf("the copy is of %q", text)
+				}
+				for _, flags := range [][]string{{"--release", "bad"}, {"--release", "current", "--allow", "old-pointer"}, {"--release", "current"}} {
+					f.Peers.Get(flags...)
+					p.await(f.Peers, "bad")
 				}
 			})
 		})

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -33,17 +33,23 @@ func URL(rawURL string) string {
 type Reader struct {
 	// Vault is the tree at the repository's URL.
 	Vault source.Source
+	// Admit, if not nil, is given each pointer that the vault serves, and returns the one to go by.
+	Admit func(served *Pointer) (*Pointer, error)
 }
 
 // Pointer reads the pointer, past any cache. Its error is ErrNoRepository if there is none.
 func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
-	b, err := r.whole(ctx, PointerName, maxPointerBytes)
+	b, err := r.whole(backend.Fresh(ctx), PointerName, maxPointerBytes)
 	if source.Absent(err) {
 		return nil, fmt.Errorf("%w, as it has no %s; check the URL, or make one with 'mete publish'", ErrNoRepository, PointerName)
 	} else if err != nil {
 		return nil, err
 	}
-	return ParsePointer(b)
+	p, err := ParsePointer(b)
+	if err != nil || r.Admit == nil {
+		return p, err
+	}
+	return r.Admit(p)
 }
 
 // List reads the list of releases that a pointer leads to.
@@ -108,11 +114,13 @@ func (r Reader) whole(ctx context.Context, name string, limit int64) (_ []byte, 
 
 // Source returns a release as a source whose seal names its files. It never reads the pointer. See resolve.Terms.ForRelease.
 func (r Reader) Source(release Release) source.Source {
-	return &releaseSource{Reader: r, name: release.Name, release: &release}
+	s := &releaseSource{Reader: r, name: release.Name}
+	s.release.Store(&release)
+	return s
 }
 
 // Follow is Source for the release with a name, which is looked up when its seal is first asked for.
-// For Current it reads the pointer each time, so that a move shows as a new seal, and it never goes back to a lower serial.
+// For Current it reads the pointer each time, so that a move shows as a new seal.
 func (r Reader) Follow(name string) source.Source { return &releaseSource{Reader: r, name: name} }
 
 // A releaseSource turns reads of a release's files into reads of the objects that hold them.
@@ -120,16 +128,11 @@ type releaseSource struct {
 	Reader
 	name string
 
-	mu      sync.Mutex
-	release *Release // nil until it has been found
-	serial  int64    // of the pointer by which it was found
+	release atomic.Pointer[Release] // nil until it has been found
 }
 
 func (s *releaseSource) find(ctx context.Context) (*Release, error) {
-	s.mu.Lock()
-	known := s.release
-	s.mu.Unlock()
-	if known != nil && s.name != Current {
+	if known := s.release.Load(); known != nil && s.name != Current {
 		return known, nil
 	}
 	p, err := s.Pointer(ctx)
@@ -137,15 +140,11 @@ func (s *releaseSource) find(ctx context.Context) (*Release, error) {
 		return nil, err
 	}
 	found, err := s.Find(ctx, p, s.name)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.release != nil && p.Serial < s.serial {
-		return s.release, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	s.release, s.serial = &found, p.Serial
-	return s.release, nil
+	s.release.Store(&found)
+	return &found, nil
 }
 
 func (s *releaseSource) Seal(ctx context.Context) (dataset.File, bool, error) {

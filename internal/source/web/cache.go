@@ -89,7 +89,10 @@ func (s *Server) readEntries(ctx context.Context, folder *url.URL) (entries inde
 	var fresh index
 	refusal := errMinded
 	if !s.caches.mindsQuery.Load() {
-		fresh, resp, refusal = s.getFresh(ctx, folder)
+		resp, refusal = s.getFresh(ctx, folder, func(u *url.URL) (resp *http.Response, err error) {
+			fresh, resp, err = s.getEntries(ctx, u)
+			return resp, err
+		})
 		// A server may take the parameter for part of the name and find nothing, or for part of a query that chooses the tree.
 		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (fresh.Len() > 0 || s.caches.takesQuery.Load()) {
 			s.caches.takesQuery.Store(true)
@@ -127,43 +130,67 @@ const (
 	clockPause   = 1100 * time.Millisecond
 )
 
-// getFresh is getEntries with the parameter. It takes no answer that is older than the request.
+// getFresh has get ask for u with the parameter. It takes no answer that is older than the request.
 //
 // A cache reckons Age from the vault's Date, so a slow clock makes even a new answer seem old.
 // But then Date is that far behind and moves on, while Age stands still.
-func (s *Server) getFresh(ctx context.Context, folder *url.URL) (index, *http.Response, error) {
+func (s *Server) getFresh(ctx context.Context, u *url.URL, get func(*url.URL) (*http.Response, error)) (*http.Response, error) {
 	var lastDate time.Time
 	var least, most time.Duration // that the clock can be slow by, to go by each answer
 	for n := 1; ; n++ {
 		asked := time.Now()
-		entries, resp, err := s.getEntries(ctx, withFresh(folder))
-		if err = s.judgeQuery(ctx, folder, err); err != nil {
-			return nil, nil, err
+		resp, err := get(withFresh(u))
+		if err = s.judgeQuery(ctx, u, err); err != nil {
+			return nil, err
 		}
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Age"), 10, 32)
 		age := time.Duration(seconds) * time.Second
 		before := age - time.Since(asked) - ageRounding // how old it surely seemed before it was asked for
 		if slow := time.Duration(s.caches.slowBy.Load()); before <= slow {
 			s.caches.slowBy.CompareAndSwap(int64(slow), int64(min(slow, age))) // the clock may have been set
-			return entries, resp, nil
+			return resp, nil
 		}
 		if n == 1 {
 			most = age
 		}
 		least, most = max(least, before), min(most, age)
 		date, err := http.ParseTime(resp.Header.Get("Date"))
-		if err != nil || !date.After(lastDate) || time.Since(date) < before || least > most {
-			return nil, nil, backend.Contradiction(0, fmt.Sprintf("%s is listed by a cache, as it was %d s ago, so two releases could be mixed; "+
-				"have listings bypass the cache, and check the vault's clock, or if the tree has a seal or does not change, add --trust-cache", backend.Redact(folder.String()), seconds))
-		} else if n == clockAnswers {
+		slowClock := err == nil && date.After(lastDate) && time.Since(date) >= before && least <= most
+		if slowClock && n == clockAnswers {
 			s.caches.slowBy.Store(int64(most))
-			return entries, resp, nil
+			return resp, nil
+		}
+		if resp.Body.Close(); !slowClock {
+			return nil, backend.Contradiction(0, fmt.Sprintf("%s is served by a cache, as it was %d s ago, so the copy could be of an old release, or mix two; "+
+				"have it bypass the cache, and check the vault's clock, or if the tree has a seal or does not change, add --trust-cache", backend.Redact(u.String()), seconds))
 		}
 		lastDate = date
 		if err := backoff.Sleep(ctx, clockPause); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
+}
+
+// getWhole asks for all of a file. Under backend.Fresh, as for a repository's pointer, only an answer from past any cache counts.
+func (s *Server) getWhole(ctx context.Context, u *url.URL) (resp *http.Response, err error) {
+	get := func(u *url.URL) (*http.Response, error) {
+		header := http.Header{}
+		if backend.WantsFresh(ctx) {
+			rest.NoCache(header)
+		}
+		return s.do(ctx, http.MethodGet, u, header)
+	}
+	if !backend.WantsFresh(ctx) || s.options.TrustCache {
+		return get(u)
+	}
+	defer func() { err = s.memory.ConcludeFolder(u, err) }()
+	if resp, err = s.getFresh(ctx, u, get); !backend.Fatal(err) || errors.Is(err, ErrQueryFails) {
+		return resp, err
+	} else if plain, refused := s.followUp(ctx, http.MethodHead, u, http.Header{}); refused == nil {
+		plain.Body.Close()
+		return nil, backend.Contradiction(0, fmt.Sprintf("%s is served only where a cache may answer; run again once the vault is well, or %s", backend.Redact(u.String()), TrustCacheAdvice))
+	}
+	return nil, err
 }
 
 // askAbout sends a HEAD. If o.PastCaches is set and the server allows, it goes by the rule of readEntries.
