@@ -21,8 +21,8 @@ func TestStatusNamesTheDataAndWhoSpeaksAnotherProtocol(t *testing.T) {
 	if rest := v.Unfinished("0"); !strings.HasSuffix(rest, "p0, p1, p3") {
 		t.Errorf("a wait would say %q", rest)
 	}
-	for _, want := range []string{`Dataset +grch38, version 0123456789ab`, `Protocol +mete/10, but it differs on 2 of 6`,
-		`p0 .*astray.*its protocol is \(unknown\), not mete/10`, `p1 .*astray.*its protocol is mete/9, not mete/10`, `p3 .*astray.*other folders, links or permissions`} {
+	for _, want := range []string{`Dataset +grch38, version 0123456789ab`, `Protocol +mete/11, but it differs on 2 of 6`,
+		`p0 .*astray.*its protocol is \(unknown\), not mete/11`, `p1 .*astray.*its protocol is mete/9, not mete/11`, `p3 .*astray.*other folders, links or permissions`} {
 		if !regexp.MustCompile(want).MatchString(text.String()) {
 			t.Errorf("no %q in\n%s", want, &text)
 		}

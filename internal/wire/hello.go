@@ -8,7 +8,7 @@ import (
 )
 
 // Protocol names the messages of this package and their meaning. Peers whose protocols differ refuse each other.
-const Protocol = "mete/10"
+const Protocol = "mete/11"
 
 // maxGreeting bounds the text of a Hello.
 const maxGreeting = 4 << 10
