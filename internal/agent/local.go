@@ -2,109 +2,67 @@ package agent
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"fmt"
 	"slices"
 	"strings"
 
+	"mete/internal/carry"
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/state"
 )
 
-// This file looks after the node's own files, which --local names. They are carried into each new version, and go with their version.
-// They are cloned or copied and never linked, since an index that is rebuilt in place would otherwise change a version in use.
-
-// localCopy is where a local file is put together, in the state folder, so that nobody can open it before it has its permissions.
-const localCopy state.Name = "local" + disk.TempSuffix
+// This file says which of the node's own files, which --local names, go from which version into which. Package carry does the work.
 
 // localFiles lists a version's local files and links. Each name follows the version's path, as in a work.
-func (a *agent) localFiles(v version) (root string, names []string, err error) {
-	if a.Local == nil || gone(a.versions.path(v)) {
-		return "", nil, nil
+func (a *agent) localFiles(v version, skipped func(path string, err error)) (root string, names []string, err error) {
+	if root, err = state.Locate(a.versions.path(v)); err != nil || gone(root) {
+		return root, nil, err
 	}
 	others, err := a.hook.survey(v)
 	if err == nil {
-		root, err = state.Locate(a.versions.path(v))
-	}
-	for i := 0; i < len(others.names) && err == nil; i++ {
-		err = disk.Walk(disk.OS, root+others.names[i], func(below string, info disk.Info) error {
-			name := strings.TrimSuffix(others.names[i]+"/"+below, "/")
-			if info.Mount && info.Type.IsDir() {
-				return fs.SkipDir
-			} else if !info.Mount && (info.Type == 0 || info.Type == fs.ModeSymlink) && a.Local.Has(strings.TrimPrefix(name, "/")) {
-				names = append(names, name)
-			}
-			return nil
-		})
+		names, err = carry.List(disk.OS, root, others.names, a.Local, skipped)
 	}
 	return root, names, err
 }
 
-// carryLocal copies the local files of one version into another. It leaves out those whose
-// path the new release has, or uses for something else, and those in a folder that the new release has dropped.
-func (a *agent) carryLocal(from, to version) error {
-	if a.Local == nil {
-		return nil
-	} else if err := carriedNote.Write(a.versions.path(to), nil); err != nil {
-		return err
+// lastInUse is the version that Current leads to by any links, or else the last that it has led to. It is zero if there is none.
+func (s *versions) lastInUse() version {
+	if v := s.current(); s.leadsTo(v) {
+		return v
 	}
-	return a.copyLocal(from, to, func(string, string) bool { return true })
+	all, _ := s.list()
+	if at := slices.IndexFunc(all, s.leadsTo); at >= 0 {
+		return all[at]
+	}
+	uses := s.uses(all)
+	if all = byLastUse(all, uses); len(all) > 0 && uses[all[0]].Turn > 0 {
+		return all[0]
+	}
+	return version{}
 }
 
-// carriedNote is written as the local files are first carried into a version, and removed when Current first comes to it.
-var carriedNote = state.Bytes("note-carried")
-
-// catchUpLocal carries the local files that have been made or changed since carryLocal. A node may wait for days
-// between the two, in a roll-out. A file that --prepare has written is for the new data, and so stays.
-func (a *agent) catchUpLocal(from, to version) error {
-	since, err := carriedNote.Written(a.versions.path(to))
-	if disk.Missing(err) {
-		return nil
-	} else if err != nil {
-		return err
+// tripTo returns the trip of the local files from the version in use. It returns nil if there is none to make.
+// That leaves out the files whose path the new release has, or uses for something else, and those in a folder that the new release has dropped.
+func (a *agent) tripTo(to version) (*carry.Trip, error) {
+	if err := disk.UnlessFull(carry.NoteGlobs(a.versions.path(to), a.Local)); err != nil || a.Local == nil {
+		return nil, err
 	}
-	copied := false
-	err = a.copyLocal(from, to, func(source, target string) bool {
-		was, _ := disk.OS.Stat(source)
-		is, absent := disk.OS.Stat(target)
-		wanted := was.Changed >= since && (absent != nil || is.Modified <= since)
-		copied = copied || wanted
-		return wanted
-	})
-	if err == nil && copied {
-		err = a.saveLocal(to)
+	from := a.versions.lastInUse()
+	if from == (version{}) || from == to || gone(a.versions.path(from)) {
+		return nil, nil
 	}
+	skipped := func(path string, err error) {
+		a.Log.Warn("this cannot be read, so --local carries nothing of it; it is set aside with its version", "path", path, "err", err)
+	}
+	root, names, err := a.localFiles(from, skipped)
 	if err != nil {
-		return err
-	}
-	return carriedNote.Remove(a.versions.path(to))
-}
-
-// saveLocal makes durable whatever a version holds beside its release.
-func (a *agent) saveLocal(v version) error {
-	made, err := a.hook.survey(v)
-	if err != nil {
-		return err
-	}
-	return a.hook.save(made)
-}
-
-// copyLocal is carryLocal for the files that are wanted, by their paths in the two versions.
-func (a *agent) copyLocal(from, to version, wanted func(source, target string) bool) error {
-	if from == to || !a.versions.leadsTo(from) {
-		return nil
-	}
-	_, names, err := a.localFiles(from)
-	if err != nil || names == nil {
-		return err
+		return nil, err
 	}
 	was, err1 := a.versions.tree(from)
 	now, err2 := a.versions.tree(to)
 	if err := cmp.Or(err1, err2); err != nil {
-		return err
+		return nil, err
 	}
 	had, has := dataset.NewIndex(was.files), dataset.NewIndex(now.files)
 	taken := func(name string) bool {
@@ -122,73 +80,66 @@ func (a *agent) copyLocal(from, to version, wanted func(source, target string) b
 		}
 		return false
 	}
-	fsys, temp := state.Fenced(now.root), localCopy.In(state.Dir(now.root))
-	for _, name := range slices.DeleteFunc(names, taken) {
-		if !wanted(was.root+name, now.root+name) {
-			continue
-		} else if err := copyEntry(fsys, was.root+name, now.root+name, temp); err != nil && !gone(was.root+name) { // a job may remove its files at any time
-			return err
-		}
-	}
-	return nil
+	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken), Released: releasedIn(now.files), Skipped: skipped}, nil
 }
 
-// copyEntry gives to the bytes or the target, the permissions and the time of from. A folder is made empty, and so is any that is missing above to.
-func copyEntry(fsys disk.FS, from, to, temp string) error {
-	if _, exists, err := disk.Stat(fsys, filepath.Dir(to)); err != nil {
-		return err
-	} else if !exists {
-		if err := copyEntry(fsys, filepath.Dir(from), filepath.Dir(to), temp); err != nil {
-			return err
-		}
+func releasedIn(files []dataset.File) func(name string) bool {
+	index := dataset.NewIndex(files)
+	return func(name string) bool { return index.Has(name[1:]) || index.HasBelow(name[1:]) }
+}
+
+// carryLocal copies the local files into a version that is about to be prepared.
+func (a *agent) carryLocal(to version) error {
+	trip, err := a.tripTo(to)
+	if trip != nil {
+		err = trip.Begin()
 	}
-	info, err := fsys.Stat(from)
+	return cannotCarry(err)
+}
+
+// catchUpLocal comes before a switch, since a node may wait for days after carryLocal, in a roll-out.
+// A version that has been in use keeps its own files. The caller calls switched once Current leads to the version.
+func (a *agent) catchUpLocal(to version) (switched func(), err error) {
+	var receipt carry.Receipt
+	if a.versions.hasBeenShown(to) {
+		err = disk.UnlessFull(carry.NoteGlobs(a.versions.path(to), a.Local))
+	} else if trip, failure := a.tripTo(to); trip == nil {
+		err = failure
+	} else {
+		receipt, err = trip.CatchUp()
+	}
+	return func() {
+		if err := receipt.Save(); err != nil {
+			a.Log.Warn("could not note which local files were carried, so some may be set aside with their version", "err", err)
+		}
+	}, cannotCarry(err)
+}
+
+func (s *versions) hasBeenShown(v version) bool { return s.uses([]version{v})[v].Turn > 0 }
+
+func cannotCarry(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("cannot carry over the files of --local: %w", disk.Explain(err))
+}
+
+// saveLocal makes durable whatever a version holds beside its release.
+func (a *agent) saveLocal(v version) error {
+	made, err := a.hook.survey(v)
 	if err != nil {
 		return err
 	}
-	switch _ = fsys.Remove(temp); { // a kill may have left one
-	case info.Type == fs.ModeSymlink:
-		err = fsys.Symlink(info.Link, temp)
-	case info.Type.IsDir():
-		err = fsys.Mkdir(temp)
-	default:
-		err = cloneOrCopy(fsys, from, temp)
-	}
-	if err == nil && info.Type != fs.ModeSymlink {
-		var access disk.Access
-		if access, err = fsys.Access(from); err == nil {
-			err = fsys.SetAccess(temp, access)
-		}
-	}
-	if err = cmp.Or(err, fsys.SetTime(temp, info.Modified)); err != nil {
-		_ = fsys.Remove(temp) // the disk may be full
-		return err
-	}
-	defer fsys.Unprotect(temp)()
-	defer fsys.Unprotect(filepath.Dir(to))()
-	return fsys.Rename(temp, to)
+	return a.hook.save(made)
 }
 
-func cloneOrCopy(fsys disk.FS, from, to string) error {
-	source, err := fsys.OpenFile(from, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	f, err := disk.Create(fsys, to)
-	if err != nil {
-		return err
-	}
-	if f.Clone(source) != nil {
-		err = disk.CopyInto(fsys, f, from)
-	}
-	return errors.Join(err, f.Close())
-}
-
-// removeLocal deletes the local files of a version that is being pruned, and the folders that only they were in.
-// Whatever it cannot delete is set aside with the version's other strays.
+// removeLocal deletes those local files of a version that is being pruned which another version has received.
+// The rest are set aside with the version's other strays.
 func (a *agent) removeLocal(v version) {
-	root, names, _ := a.localFiles(v)
+	if a.Local == nil {
+		return
+	}
+	root, names, _ := a.localFiles(v, func(string, error) {})
 	if names == nil {
 		return
 	}
@@ -197,14 +148,9 @@ func (a *agent) removeLocal(v version) {
 	if err != nil {
 		return
 	}
-	fsys, index := state.Fenced(root), dataset.NewIndex(release.files)
-	for _, name := range names {
-		for ; name != "" && !index.Has(name[1:]) && !index.HasBelow(name[1:]); name = name[:max(strings.LastIndex(name, "/"), 0)] {
-			restore := fsys.Unprotect(filepath.Dir(root + name))
-			err := fsys.Remove(root + name)
-			if restore(); err != nil { // as it does for a folder that is not empty
-				break
-			}
-		}
+	p := carry.Pruning{FS: disk.OS, Version: root, Names: names, Shown: a.versions.hasBeenShown(v), Released: releasedIn(release.files)}
+	if inUse := a.versions.lastInUse(); inUse != (version{}) {
+		p.InUse, _ = state.Locate(a.versions.path(inUse))
 	}
+	p.Run()
 }

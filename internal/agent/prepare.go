@@ -138,8 +138,8 @@ func (t *target) prepare(ctx context.Context, v version) error {
 		return r // the job is done again after a repair, which the command itself may have made necessary
 	}
 	defer t.finishing.preparing.begin()(ctx)
-	if err := t.carryLocal(t.versions.current(), v); err != nil {
-		return fmt.Errorf("cannot carry over the files of --local: %w", disk.Explain(err))
+	if err := t.carryLocal(v); err != nil {
+		return err
 	}
 	if t.PrepareCommand != "" {
 		if why, err := t.runPrepare(ctx, v); err != nil {
@@ -163,12 +163,12 @@ func (t *target) prepare(ctx context.Context, v version) error {
 func (t *target) runPrepare(ctx context.Context, v version) (why string, err error) {
 	changed := changedList.In(state.Dir(t.versions.path(v)))
 	defer os.Remove(changed)
-	previous := t.versions.current()
+	previous := t.versions.lastInUse()
 	if err := t.versions.listChanges(ctx, previous, v, changed); err != nil {
 		return "", fmt.Errorf("cannot list the changes for --prepare: %w", disk.Explain(err))
 	}
 	previousPath := ""
-	if t.versions.leadsTo(previous) && !gone(t.versions.path(previous)) {
+	if previous != v && (t.versions.leadsTo(previous) || previous != (version{}) && gone(t.versions.link())) && !gone(t.versions.path(previous)) {
 		previousPath = t.versions.publicPath(previous)
 	} else if target, err := filepath.EvalSymlinks(t.versions.link()); err == nil {
 		previousPath = target

@@ -68,6 +68,16 @@ func matchesAny(patterns []pattern, name string) bool {
 	return slices.ContainsFunc(patterns, func(p pattern) bool { return p.MatchString(name) })
 }
 
+// Included returns the globs that choose what is included. s may be nil.
+func (s *Selection) Included() (globs []string) {
+	if s != nil {
+		for _, p := range s.include {
+			globs = append(globs, p.glob)
+		}
+	}
+	return globs
+}
+
 func (s *Selection) excludes(name string) bool {
 	return slices.ContainsFunc(s.exclude, func(p pattern) bool { return p.excludes(name) })
 }

@@ -50,6 +50,11 @@ func (f File[T]) Read(out string) (zero T, err error) {
 	if err != nil {
 		return zero, err
 	}
+	return f.ReadIn(s)
+}
+
+// ReadIn is Read for a state folder on any disk.
+func (f File[T]) ReadIn(s Folder) (zero T, err error) {
 	body, err := s.readBody(f.name)
 	if err != nil {
 		return zero, err
@@ -95,6 +100,11 @@ func (f File[T]) Write(out string, v T) error {
 	if err != nil {
 		return err
 	}
+	return f.WriteIn(s, v)
+}
+
+// WriteIn is Write for a state folder on any disk.
+func (f File[T]) WriteIn(s Folder, v T) error {
 	body, err := f.encode(v)
 	if err != nil {
 		return err

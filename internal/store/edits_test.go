@@ -3,10 +3,12 @@ package store_test
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mete/internal/dataset"
 	"mete/internal/disk/memfs"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -101,6 +103,21 @@ func TestASingleFileOpensWithItsSourceThoughItHadToBeHashed(t *testing.T) {
 	must(t, store.Reclaim(mem, at.out, store.Checking(func(string) bool { return true })))
 	at.finish(newJob("2", dataset.File{Size: 10, Mode: 0o644}))
 	equal(t, "its mode", at.stat("").Perm, 0o644)
+}
+
+// Only a name in another copy outlasts this one. A twin's, or one that mete knows nothing of, may go at any time.
+func TestAnEditIsInDoubtWhateverElseLinksToItsFile(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{state.Twin.In(state.Dir("OUT")), "OUT-snapshot"} {
+		at, disk := inMemory(t)
+		at.finish(newJob("1", dataset.File{Name: "a", Size: 9, ModTime: second}))
+		other = strings.Replace(other, "OUT", filepath.Base(at.out), 1)
+		other = filepath.Join(filepath.Dir(at.out), other)
+		must(t, errors.Join(disk.Mkdir(other), disk.Link(at.out+"/a", other+"/a")))
+		at.scribble(at.out+"/a", 0)
+		must(t, disk.SetTime(at.out+"/a", second))
+		equal(t, "files in doubt beside "+other, at.reclaim(), 1)
+	}
 }
 
 // A tool such as jdupes makes one file of two that are alike. Neither name outlasts the copy.

@@ -169,7 +169,7 @@ func TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers(t *testing.T) {
 	for name, want := range map[string]int64{"linked": second, "plain": 2 * second, "touched": 9 * second} {
 		equal(t, name, at.stat(name).Modified, want)
 	}
-	equal(t, "the user's files in doubt", at.reclaim(), 2)
+	equal(t, "the user's files in doubt", at.reclaim(), 3)
 }
 
 // The twin of a large tree has hard links to its small files. The next version may have the same bytes with another time.

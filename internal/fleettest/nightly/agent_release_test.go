@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 	. "mete/internal/fleettest"
 	"mete/internal/repo"
@@ -372,6 +373,11 @@ func TestLocalFilesAreCarriedAsCopiesAndGoWithTheirVersion(t *testing.T) {
 		if k.Must(err); os.SameFile(before, after) || after.Mode() != 0o600 || !after.ModTime().Equal(before.ModTime()) || k.modeOf("cache") != 0o500 {
 			k.Errorf("the index has mode %v and time %v, and its folder %v", after.Mode(), after.ModTime(), k.modeOf("cache"))
 		}
+		aside := k.Events(event.SetAside)
+		if len(aside) != 1 || !slices.Equal(aside[0].Names, []string{"clash", "comes.idx", "dropped/f.idx"}) {
+			k.Fleet.Fatalf("it has set aside %v, and not just what it could not carry", aside)
+		}
+		k.Must(os.RemoveAll(aside[0].Path))
 		folders, _ := k.kept()
 		if len(folders) != 2 {
 			k.Errorf("it keeps %v", folders)
@@ -422,6 +428,8 @@ func TestLocalFilesThatChangeDuringARolloutAreCarriedAtTheSwitch(t *testing.T) {
 		}
 		write("A/changed.idx", "old")
 		write("A/rebuilt.idx", "old")
+		write("A/deleted.idx", "old")
+		r.WriteFile("scratch/in.idx", []byte("old"))
 		r.publish("B", "B", "--no-switch")
 		r.point("B", "--to", "nobody")
 		r.expectKept(p, "A", "B")
@@ -429,9 +437,15 @@ func TestLocalFilesThatChangeDuringARolloutAreCarriedAtTheSwitch(t *testing.T) {
 		for _, name := range []string{"changed.idx", "made.idx", "rebuilt.idx"} {
 			write("A/"+name, "new")
 		}
+		r.Must(os.Remove(filepath.Join(p.Out, "releases/A/deleted.idx")))
+		r.Must(os.Rename(filepath.Join(r.Dir, "scratch"), filepath.Join(p.Out, "releases/A/moved")))
+		older, err := filepath.EvalSymlinks(filepath.Join(p.Out, "releases/A"))
+		r.Must(err)
 		r.point("B")
+		p.Await(`"event":"set_aside".*"names":\["rebuilt.idx"\]`) // whose last change B has not received
+		r.Must(os.RemoveAll(older + ".set-aside-1"))
 		r.expectKept(p, "B")
-		for name, want := range map[string]string{"changed.idx": "new", "made.idx": "new", "rebuilt.idx": "for B"} {
+		for name, want := range map[string]string{"changed.idx": "new", "made.idx": "new", "rebuilt.idx": "for B", "deleted.idx": "", "moved/in.idx": "old"} {
 			if text, _ := os.ReadFile(filepath.Join(p.Out, "current", name)); string(text) != want {
 				r.Errorf("%s holds %q", name, text)
 			}

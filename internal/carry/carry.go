@@ -1,0 +1,244 @@
+// Package carry takes a node's own files, which --local names, from one version of a dataset into the next.
+//
+// Nothing here is judged by a file's times alone. Each version has a record of the copies that were put in it, and of the files that it
+// has passed on. A file is deleted with its version only if its bytes are known to have reached another.
+//
+//	carry.go   copies the files, before --prepare and again at the switch
+//	record.go  says what was carried, and whether a file still has those bytes
+//	spare.go   finds the files that may be deleted with their version
+//	list.go    finds a version's local files, and names them for 'mete verify'
+package carry
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// staging is the folder, in a state folder, where copies are put together, so that nobody can open one before it has its permissions.
+const staging state.Name = "local" + disk.TempSuffix
+
+// A Trip takes local files from one version into another. They are cloned or copied and never linked, since an index that is rebuilt in place
+// would otherwise change a version in use. Each name follows a version's path: "/index", or ".fai" beside a single file.
+type Trip struct {
+	FS       disk.FS
+	From, To string // the versions, as state.Locate names them
+	Names    []string
+	// Released reports whether a folder is part of the release in To.
+	Released func(name string) bool
+	// Skipped is told of each file that this user may not read. It may be called from several goroutines.
+	Skipped func(path string, err error)
+}
+
+// Begin gives To a copy of each file, in place of whatever an earlier attempt at --prepare has left there.
+func (t Trip) Begin() error {
+	_, err := t.run(true)
+	return err
+}
+
+// CatchUp brings the copies up to date with what the node has made, changed and deleted since. It leaves alone whatever was written or
+// deleted in To, as by --prepare, since that is for the new data. Once To is in use, the caller saves the receipt.
+func (t Trip) CatchUp() (Receipt, error) {
+	r, err := t.run(false)
+	passed := maps.Clone(r.Files)
+	maps.DeleteFunc(passed, func(_ string, f file) bool { return f.From != filepath.Base(t.From) })
+	return Receipt{state.At(t.FS, t.From), passed}, err
+}
+
+// run may be cut short at any call to the disk, and be run again. The record names a copy before that is renamed into place.
+func (t Trip) run(replace bool) (r record, err error) {
+	folder := state.At(t.FS, t.To)
+	t.FS = folder.FS
+	if r, err = readRecord(folder); err != nil {
+		return r, err
+	}
+	defer disk.RemoveAll(t.FS, folder.Path(staging))
+	outdated := slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return !t.needsCopy(r, name, replace) })
+	deleted := t.deleted(r)
+	if len(outdated)+len(deleted) == 0 {
+		return r, nil
+	}
+	copies, err := t.stage(folder.Path(staging), outdated)
+	if r.Coming = copies; err == nil {
+		err = recordNote.WriteIn(folder, r)
+	}
+	if err != nil {
+		return r, err
+	}
+	changed := map[string]bool{} // folders
+	for _, name := range deleted {
+		if r.Files[name].isCopy(t.FS, t.To+name) {
+			if changed[remove(t.FS, t.To, name, t.Released)] = true; exists(t.FS, t.To+name) {
+				continue
+			}
+		}
+		delete(r.Files, name)
+	}
+	for i, name := range outdated {
+		if f, staged := copies[name]; staged {
+			if err := t.place(filepath.Join(folder.Path(staging), strconv.Itoa(i)), name, changed); err != nil {
+				return r, err
+			}
+			info, _ := t.FS.Stat(t.To + name)
+			f.Copy.ID, f.Copy.Changed = info.ID, info.Changed // which the rename has moved
+			r.Files[name] = f
+		}
+	}
+	for dir := range changed {
+		if err := t.FS.SyncDir(dir); err != nil && !disk.Missing(err) {
+			return r, err
+		}
+	}
+	r.Coming = nil
+	return r, recordNote.WriteIn(folder, r)
+}
+
+func (t Trip) needsCopy(r record, name string, replace bool) bool {
+	was, known := r.Files[name]
+	source, _ := t.FS.Stat(t.From + name)
+	current := known && was.From == filepath.Base(t.From) && was.Source.fits(t.FS, t.From+name, source)
+	switch target, err := t.FS.Stat(t.To + name); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist), err == nil && target.Type.IsDir(): // --prepare uses the path for something else
+		return false
+	case replace:
+		return !current || !was.Copy.fits(t.FS, t.To+name, target)
+	case !known:
+		return err != nil
+	}
+	return !current && was.isCopy(t.FS, t.To+name)
+}
+
+// deleted returns the files that were carried from From, and that the node has deleted there.
+func (t Trip) deleted(r record) (names []string) {
+	if !exists(t.FS, t.From) {
+		return nil
+	}
+	for name, f := range r.Files {
+		if info, err := t.FS.Stat(t.From + name); f.From == filepath.Base(t.From) && (disk.Missing(err) || info.Type.IsDir()) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// stage makes a durable copy of each file in dir, under its index. It leaves out those that have gone, or may not be read.
+func (t Trip) stage(dir string, names []string) (map[string]file, error) {
+	if err := disk.RemoveAll(t.FS, dir); err != nil { // a kill may have left it
+		return nil, err
+	} else if err := t.FS.Private(dir); err != nil {
+		return nil, err
+	}
+	began, err := t.FS.Stat(dir)
+	if err != nil {
+		return nil, err
+	}
+	earlier, _ := readRecord(state.At(t.FS, t.From)) // it only saves hashing
+	made := make([]*file, len(names))
+	err = disk.Each(t.FS, len(names), func(fsys disk.FS, i int) error {
+		from, temp := t.From+names[i], filepath.Join(dir, strconv.Itoa(i))
+		source, err := duplicate(fsys, from, temp)
+		if errors.Is(err, fs.ErrPermission) && !readable(fsys, from) {
+			t.Skipped(from, err)
+			return nil
+		} else if err != nil && !exists(fsys, from) || source.Type.IsDir() { // a job may remove its files at any time
+			return nil
+		} else if err != nil {
+			return err
+		}
+		info, err := fsys.Stat(temp)
+		f := file{From: filepath.Base(t.From), Copy: stampOf(info)}
+		if source.Changed < began.Changed { // or else a write in the same tick of the disk's clock could keep the stamp
+			f.Source = stampOf(source)
+		}
+		after, _ := fsys.Stat(from)
+		if was := earlier.Files[names[i]]; was.Copy.fits(fsys, from, after) && was.Copy == f.Source {
+			f.Sum = was.Sum
+		} else if err == nil {
+			f.Sum, err = sumOf(fsys, temp)
+		}
+		made[i] = &f
+		return err
+	})
+	copies := map[string]file{}
+	for i, f := range made {
+		if f != nil {
+			copies[names[i]] = *f
+		}
+	}
+	return copies, err
+}
+
+// place renames a staged entry to its name in To, and first makes each folder that is missing above that. It notes the folders that it changes.
+func (t Trip) place(temp, name string, changed map[string]bool) error {
+	dir := filepath.Dir(t.To + name)
+	if !exists(t.FS, dir) {
+		above := name[:len(dir)-len(t.To)]
+		if _, err := duplicate(t.FS, t.From+above, temp+"-"); err != nil {
+			return err
+		} else if err := t.place(temp+"-", above, changed); err != nil {
+			return err
+		}
+	}
+	changed[dir] = true
+	defer t.FS.Unprotect(temp)()
+	defer t.FS.Unprotect(dir)()
+	return t.FS.Rename(temp, t.To+name)
+}
+
+// duplicate durably gives to the bytes or the target, the permissions and the time of from, and returns how from stood before. A folder is made empty.
+func duplicate(fsys disk.FS, from, to string) (disk.Info, error) {
+	info, err := fsys.Stat(from)
+	switch {
+	case err != nil:
+		return info, err
+	case info.Type == fs.ModeSymlink:
+		return info, cmp.Or(fsys.Symlink(info.Link, to), fsys.SetTime(to, info.Modified))
+	case info.Type.IsDir():
+		err = fsys.Mkdir(to)
+	default:
+		err = cloneOrCopy(fsys, from, to)
+	}
+	if err != nil {
+		return info, err
+	}
+	access, err := fsys.Access(from)
+	if err != nil {
+		return info, err
+	}
+	return info, cmp.Or(fsys.SetAccess(to, access), fsys.SetTime(to, info.Modified), fsys.SyncDir(to))
+}
+
+func cloneOrCopy(fsys disk.FS, from, to string) error {
+	source, err := fsys.OpenFile(from, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	f, err := disk.Create(fsys, to)
+	if err != nil {
+		return err
+	}
+	if f.Clone(source) != nil {
+		err = disk.CopyInto(fsys, f, from)
+	}
+	return errors.Join(cmp.Or(err, f.Sync()), f.Close())
+}
+
+func exists(fsys disk.FS, path string) bool {
+	_, err := fsys.Stat(path)
+	return !disk.Missing(err)
+}
+
+func readable(fsys disk.FS, path string) bool {
+	f, err := fsys.OpenFile(path, os.O_RDONLY)
+	return err == nil && f.Close() == nil
+}

@@ -1,0 +1,183 @@
+package carry
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"mete/internal/disk"
+	"mete/internal/disk/memfs"
+	"mete/internal/selection"
+	"mete/internal/state"
+)
+
+const older, newer = "/v1", "/v2"
+
+var names = []string{"/a.idx", "/b.idx", "/c.idx", "/d/e.idx", "/d/f/g.idx"}
+
+// A node has two versions, whose releases are empty.
+type node struct {
+	*testing.T
+	*memfs.FS
+}
+
+func newNode(t *testing.T) node {
+	n := node{t, memfs.New()}
+	n.must(errors.Join(n.Mkdir(older), n.Mkdir(newer), state.At(n.FS, older).Create(), state.At(n.FS, newer).Create(), n.SyncDir("/")))
+	return n
+}
+
+func (n node) must(err error) {
+	if n.Helper(); err != nil {
+		n.Fatal(err)
+	}
+}
+
+// write keeps every file's size and time alike, as 'cp -p' may. With no text it deletes the file.
+func (n node) write(path, text string) {
+	if text == "" {
+		if n.Remove(path) == nil {
+			n.must(n.SyncDir(filepath.Dir(path)))
+		}
+		return
+	}
+	n.must(disk.MakeFolders(n.FS, "/", filepath.Dir(path)))
+	n.must(errors.Join(disk.WriteFile(n.FS, path, []byte(text)), n.SetTime(path, 1e9), n.SyncDir(path)))
+	for dir := path; dir != "/"; dir = filepath.Dir(dir) {
+		n.must(n.SyncDir(filepath.Dir(dir)))
+	}
+}
+
+func (n node) contents(version string) map[string]string {
+	all := map[string]string{}
+	for _, name := range n.Files() {
+		if below, ok := strings.CutPrefix(name, version+"/"); ok {
+			text, _ := n.ReadFile(name)
+			all["/"+below] = string(text)
+		}
+	}
+	return all
+}
+
+func (n node) list(version string) []string { return slices.Sorted(maps.Keys(n.contents(version))) }
+
+func unreleased(string) bool { return false }
+
+func (n node) trip() Trip {
+	return Trip{FS: n.FS, From: older, To: newer, Names: n.list(older), Released: unreleased}
+}
+
+func (n node) switchAndPrune(prune []string) error {
+	if prune == nil {
+		receipt, err := n.trip().CatchUp()
+		if err != nil {
+			return err
+		}
+		return receipt.Save()
+	}
+	Pruning{FS: n.FS, Version: older, Names: prune, InUse: newer, Shown: true, Released: unreleased}.Run()
+	return nil
+}
+
+// Each seed has --prepare and the node make, change, delete and chmod files while a version waits.
+func TestAPowerCutAtAnyCallOfASwitchLosesNoLocalFile(t *testing.T) {
+	for seed := range uint64(40) {
+		rng, n := rand.New(rand.NewPCG(seed, 0)), newNode(t)
+		for i, name := range names {
+			if rng.IntN(4) > 0 {
+				n.write(older+name, fmt.Sprint("first", i))
+			}
+		}
+		n.must(n.trip().Begin())
+		first, want, left := n.contents(older), map[string]string{}, map[string]string{}
+		for i, name := range names {
+			prepared := []string{fmt.Sprint("built", i), "", first[name], first[name]}[rng.IntN(4)]
+			edited := []string{fmt.Sprint("later", i), "", first[name]}[rng.IntN(3)]
+			for version, text := range map[string]string{newer: prepared, older: edited} {
+				if text != first[name] {
+					n.write(version+name, text)
+				}
+			}
+			for _, version := range []string{older, newer} {
+				if access, err := n.Access(version + name); err == nil && rng.IntN(2) == 0 {
+					n.must(n.SetAccess(version+name, access))
+				}
+			}
+			if want[name] = edited; prepared != first[name] {
+				if want[name] = prepared; edited != first[name] {
+					left[name] = edited
+				}
+			}
+		}
+		for _, m := range []map[string]string{want, left} {
+			maps.DeleteFunc(m, func(_, text string) bool { return text == "" })
+		}
+		for calls, finished := 0, false; !finished; calls++ {
+			cut := node{t, n.Clone()}
+			cut.CrashAfter(calls)
+			finished = cut.switchAndPrune(nil) == nil && !cut.Stopped()
+			cut.Crash(rng)
+			if !finished {
+				cut.must(cut.switchAndPrune(nil))
+				cut.Crash(rng)
+			}
+			cut.must(cut.switchAndPrune(append(cut.list(older), "/none")))
+			if got := cut.contents(newer); !maps.Equal(got, want) {
+				t.Fatalf("seed %d, cut after %d calls: the new version has %v, not %v", seed, calls, got, want)
+			} else if got := cut.contents(older); !maps.Equal(got, left) {
+				t.Fatalf("seed %d, cut after %d calls: pruning leaves %v, not %v", seed, calls, got, left)
+			}
+		}
+	}
+}
+
+func TestACopyIsDeletedOnlyWhileItCannotBeTheLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		shown     bool
+		original  string
+		wantsKept int
+	}{
+		"a version that was never in use":        {false, "", 0},
+		"a rollback to one that has the file":    {true, "index", 0},
+		"a rollback to one that has other bytes": {true, "other", 1},
+		"a rollback to one that lacks it":        {true, "", 1},
+	} {
+		n := newNode(t)
+		n.write(older+"/a.idx", "index")
+		n.must(n.trip().Begin())
+		n.write(older+"/a.idx", c.original)
+		Pruning{FS: n.FS, Version: newer, Names: n.list(newer), InUse: older, Shown: c.shown, Released: unreleased}.Run()
+		if kept := n.list(newer); len(kept) != c.wantsKept {
+			t.Errorf("%s keeps %v", name, kept)
+		}
+	}
+}
+
+func TestWhatCannotBeReadHoldsUpNothing(t *testing.T) {
+	n := newNode(t)
+	for _, name := range []string{"/a.idx", "/closed.idx", "/closed/b.idx"} {
+		n.write(older+name, name)
+	}
+	n.SetHook(func(op, name string) error {
+		if op != "stat" && strings.HasPrefix(name, older+"/closed") {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	var skipped []string
+	trip := n.trip()
+	trip.Skipped = func(path string, _ error) { skipped = append(skipped, path) }
+	local, err := selection.New([]string{"*.idx"}, nil, nil)
+	n.must(err)
+	trip.Names, err = List(n.FS, older, []string{"/a.idx", "/closed", "/closed.idx"}, local, trip.Skipped)
+	n.must(errors.Join(err, trip.Begin()))
+	if got := n.list(newer); !slices.Equal(got, []string{"/a.idx"}) || len(skipped) != 2 {
+		t.Errorf("it has carried %v, and skipped %v", got, skipped)
+	}
+}

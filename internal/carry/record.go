@@ -1,0 +1,115 @@
+package carry
+
+import (
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"mete/internal/digest"
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+var (
+	recordNote = state.Gob[record]("note-local-copies")
+	passedNote = state.Gob[map[string]file]("note-local-passed")
+)
+
+// A record lists the copies that were put in a version, by name.
+type record struct {
+	Files map[string]file
+	// Coming has the copies that are being renamed into place. After a stop, each name may have that copy or what it had before.
+	Coming map[string]file
+}
+
+// A file is one local file, as it was carried.
+type file struct {
+	From         string // the name of the version that it came from
+	Sum          digest.Sum
+	Source, Copy stamp
+}
+
+// A stamp shows, without a read, that nobody has touched a file. The zero stamp fits no file.
+type stamp struct {
+	ID                      uint64
+	Size, Modified, Changed int64
+}
+
+func stampOf(info disk.Info) stamp { return stamp{info.ID, info.Size, info.Modified, info.Changed} }
+
+func (s stamp) fits(fsys disk.FS, path string, info disk.Info) bool {
+	return s != stamp{} && s == stampOf(info) && !fsys.HidesWrites(filepath.Dir(path))
+}
+
+// holds reports whether path has the carried bytes. They are read unless one of the file's stamps fits.
+func (f file) holds(fsys disk.FS, path string) bool {
+	info, err := fsys.Stat(path)
+	if err != nil || info.Size != f.Copy.Size {
+		return false
+	} else if f.Copy.fits(fsys, path, info) || f.Source.fits(fsys, path, info) {
+		return true
+	}
+	sum, err := sumOf(fsys, path)
+	return err == nil && sum == f.Sum
+}
+
+// isCopy reports whether path is the copy that was made, and nobody has written it since. A chmod or a backup's link is no write.
+func (f file) isCopy(fsys disk.FS, path string) bool {
+	info, err := fsys.Stat(path)
+	return err == nil && info.Modified == f.Copy.Modified && f.holds(fsys, path)
+}
+
+// sumOf hashes a file's bytes, or a link's target, together with its type.
+func sumOf(fsys disk.FS, path string) (sum digest.Sum, err error) {
+	info, err := fsys.Stat(path)
+	if err != nil {
+		return sum, err
+	}
+	h := digest.NewHash()
+	if io.WriteString(h, info.Type.String()+info.Link); info.Type&fs.ModeType == 0 {
+		f, err := fsys.OpenFile(path, os.O_RDONLY)
+		if err != nil {
+			return sum, err
+		}
+		defer f.Close()
+		if _, err := io.CopyBuffer(h, io.NewSectionReader(f, 0, math.MaxInt64), make([]byte, min(info.Size+1, 1<<20))); err != nil {
+			return sum, err
+		}
+	}
+	return digest.Sum(h.Sum(nil)), nil
+}
+
+// readRecord returns a version's record, as the disk bears it out after a stop.
+func readRecord(folder state.Folder) (record, error) {
+	r, err := recordNote.ReadIn(folder)
+	if disk.Missing(err) {
+		err = nil
+	}
+	if r.Files == nil {
+		r.Files = map[string]file{}
+	}
+	for name, f := range r.Coming {
+		if f.isCopy(folder.FS, folder.Out+name) {
+			f.Source = stamp{} // so it is copied again, since its name may not be durable yet
+			r.Files[name] = f
+		}
+	}
+	r.Coming = nil
+	return r, err
+}
+
+// A Receipt lists the files of a version that the next one has received. The zero Receipt lists none.
+type Receipt struct {
+	from  state.Folder
+	files map[string]file
+}
+
+// Save lets those files be deleted with their version. If it fails, some of them are set aside instead.
+func (r Receipt) Save() error {
+	if len(r.files) == 0 {
+		return nil
+	}
+	return passedNote.WriteIn(r.from, r.files)
+}

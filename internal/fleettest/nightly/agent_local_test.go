@@ -1,0 +1,51 @@
+package nightly
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	. "mete/internal/fleettest"
+)
+
+// holders returns the files below the node's folders that have this text.
+func (k keeper) holders(text string) (names []string) {
+	k.Must(EachFile(filepath.Dir(k.Out), func(name string, data []byte) {
+		if string(data) == text {
+			names = append(names, name)
+		}
+	}))
+	return names
+}
+
+func TestALocalFileOutlivesItsVersion(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(keeper)
+		carried bool
+	}{
+		"its folder stays":   {func(keeper) {}, true},
+		"the link is away":   {func(k keeper) { k.Must(os.Remove(k.link())) }, true},
+		"its folder goes":    {func(k keeper) { k.Must(os.RemoveAll(filepath.Join(k.Dir, DataName, "sub"))) }, false},
+		"its path is wanted": {func(k keeper) { k.Vault.Put("sub/f.idx", []byte("theirs")) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, []string{"--keep", "1", "--local", "*.idx"}, func(k keeper) {
+				k.again(func() { k.Vault.Put("sub/f", nil) })
+				k.WriteFile("out/p0/current/sub/f.idx", []byte("mine"))
+				k.again(func() {
+					c.change(k)
+					k.Vault.Put("db", []byte("B"))
+				})
+				k.release("CD")
+				k.awaitKept("D")
+				k.Mete("verify", k.link())
+				k.Stop()
+				text, _ := os.ReadFile(k.link() + "/sub/f.idx")
+				if holders := slices.Compact(k.holders("mine")); len(holders) != 1 || (string(text) == "mine") != c.carried {
+					k.Errorf("the version in use has %q, and the file's bytes are in %v", text, holders)
+				}
+			})
+		})
+	}
+}
