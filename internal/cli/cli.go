@@ -127,6 +127,7 @@ func Root() *cobra.Command {
 		root.AddCommand(command())
 	}
 	boundStops(root)
+	refuseRepeats(root)
 	offerChoices(root)
 	shortenHelp(root)
 	return root

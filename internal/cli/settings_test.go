@@ -69,6 +69,19 @@ func TestTextInASettingsFileKeepsItsSpellingOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestASecondListOrCheckDoesNotReplaceTheFirst(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"get --files-from a --files-from b": true, "agent --checksums a --checksums b": true, "stage --hosts a --hosts b": true,
+		"release --forget a --forget b": true, "get --seal a --seal a": false, "get --timeout 1s --timeout 2s": false,
+	} {
+		words := strings.Fields(line)
+		cmd, _, _ := Root().Find(words[:1])
+		if err := cmd.ParseFlags(words[1:]); (err != nil) != refused {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}
+
 // A new flag that takes another kind of value than its namesake belongs in homonyms.
 func TestFlagsThatShareAVariableShareAType(t *testing.T) {
 	t.Parallel()
