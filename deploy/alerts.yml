@@ -9,8 +9,8 @@ groups:
         annotations:
           summary: "Nodes in the state {{ $labels.state }}: {{ $value }}. Run mete status for the reason."
       - alert: MeteNodeBehind
-        # Every state but "done" counts, so this covers a node that is down, stuck or left on an old release.
-        expr: sum(mete_fleet_peers{state!~"done|left"}) without (region, state) > 0
+        # This is the count in the second line of mete status. It covers a node that is down, stuck or left on an old release.
+        expr: sum(mete_fleet_nodes{standing!="current"}) without (standing) > 0
         for: 2h
         annotations:
           summary: "Nodes that lack the fleet's release: {{ $value }}. Run mete status for their names."
@@ -20,9 +20,9 @@ groups:
         annotations:
           summary: The nodes do not agree on one release and roster.
       - alert: MeteBillHigh
-        expr: mete_fleet_most_read_chunks > 2 * mete_fleet_credit_chunks
+        expr: mete_fleet_most_read_ratio > 2
         annotations:
-          summary: One node has read over twice its credit from the vault.
+          summary: One node has read over twice its own credit from the vault.
       - alert: MeteStatusDown
         expr: absent(up{job="mete-status"} == 1)
         for: 10m

@@ -5,9 +5,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="mete-status"}', values: 1x180}
-      - {series: 'mete_fleet_peers{region="eu",state="done"}', values: 2x180}
-      - {series: 'mete_fleet_peers{region="eu",state="astray"}', values: 1x89 0x90}
-      - {series: 'mete_fleet_peers{region="eu",state="postponed"}', values: 0x89 1x90}
+      - {series: 'mete_fleet_nodes{standing="current"}', values: 2x180}
+      - {series: 'mete_fleet_nodes{standing="behind"}', values: 1x89 0x90}
+      - {series: 'mete_fleet_nodes{standing="down"}', values: 0x89 1x90}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 3h
@@ -16,12 +16,11 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="mete-status"}', values: 1x180}
-      - {series: 'mete_fleet_peers{region="eu",state="working"}', values: 3x59 0x120}
-      - {series: 'mete_fleet_peers{region="eu",state="done"}', values: 0x59 3x120}
+      - {series: 'mete_fleet_nodes{standing="behind"}', values: 3x59 0x120}
+      - {series: 'mete_fleet_nodes{standing="current"}', values: 0x59 3x120}
       - {series: mete_fleet_agreed, values: 1x180}
       - {series: mete_fleet_doubtful, values: 0x180}
-      - {series: mete_fleet_most_read_chunks, values: 60x180}
-      - {series: mete_fleet_credit_chunks, values: 125x180}
+      - {series: mete_fleet_most_read_ratio, values: 0.48x180}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 59m, exp_samples: []}
       - {expr: ALERTS, eval_time: 3h, exp_samples: []}
@@ -31,8 +30,7 @@ tests:
       - {series: 'up{job="mete-status"}', values: 0x180}
       - {series: 'mete_fleet_peers{region="eu",state="differs"}', values: 0x150 1x30}
       - {series: mete_fleet_doubtful, values: 1x180}
-      - {series: mete_fleet_most_read_chunks, values: 300x180}
-      - {series: mete_fleet_credit_chunks, values: 125x180}
+      - {series: mete_fleet_most_read_ratio, values: 2.4x180}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3h

@@ -14,7 +14,7 @@ data:
   # from 'mete fleet seed' in the ConfigMap mete-roster, under the key seed, at most two hours before.
   # METE_SEED_FILE: /roster/seed
   METE_LOG_FORMAT: json
-  METE_METRICS: ":7948"
+  METE_METRICS: "0.0.0.0:7948"
   METE_HARD_LINKS: "true" # saves a copy for each version; other pods must mount the data read-only
 ---
 apiVersion: apps/v1

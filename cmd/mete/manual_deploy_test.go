@@ -71,18 +71,25 @@ func (r *reader) readsAsAPod(file, metrics string) {
 	r.on("alpha", "grep -x notes listed")
 }
 
+// podAddress returns a free port, and an address at which a kubelet would probe it. A port that listens only on 127.0.0.1 refuses that.
+func podAddress() (port, address string) {
+	port = freeAddress()
+	port = port[strings.LastIndex(port, ":"):]
+	return port, "127.0.0.2" + port
+}
+
 func TestTheDaemonSetWorksAsWritten(t *testing.T) {
 	needsProgram(t, "flock")
-	metrics := freeAddress()
-	r := newDeployer(t, ":7948", metrics, "mete:7946", freeAddress(), `MEMBERS="8"`, "MEMBERS=1")
+	port, metrics := podAddress()
+	r := newDeployer(t, ":7948", port, "mete:7946", freeAddress(), `MEMBERS="8"`, "MEMBERS=1")
 	r.on("alpha", `kubectl() { test "$1" = apply || install -D -m 400 /dev/stdin /secret/secret; }`, r.quote("deployment.md", "kubectl create secret"), r.containers("daemonset.yaml")[0])
 	r.readsAsAPod("daemonset.yaml", metrics)
 }
 
 func TestTheDaemonSetWithARosterWorksAsWritten(t *testing.T) {
 	needsProgram(t, "flock")
-	metrics := freeAddress()
-	r := newDeployer(t, ":7948", metrics)
+	port, metrics := podAddress()
+	r := newDeployer(t, ":7948", port)
 	pod := r.containers("daemonset-roster.yaml")
 	r.on("alpha", "mkdir /key/ /roster/; echo alpha "+freeAddress()+" eu >hosts.txt",
 		`kubectl() { case $1 in apply) `+pod[0]+` >log 2>&1;; get) echo mete-x alpha;; logs) cat log;; create) cp "${4#*=}" /roster/;; esac; }`,

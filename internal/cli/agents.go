@@ -90,7 +90,7 @@ func showFailure(ctx context.Context, cfg agent.Config, wait time.Duration) {
 	}
 	id, err := peer.Identity()
 	if host, noHost := cfg.Host(peer.Network); err == nil && noHost == nil {
-		cfg.Status.ServeAgent(host, func() string { return "it could not start" })
+		cfg.Status.ServeAgent(host, func() int64 { return 0 }, func() string { return "it could not start" })
 		_ = host.Stay(id) // the next try reports a port that is taken
 		if peer.Follows() {
 			host.Introduce(ctx, peer.Advertise)
@@ -125,11 +125,15 @@ func (p *sharedPort) hostOf(dataset string) func(mesh.Network) (*mesh.Host, erro
 	}
 }
 
-func (p *sharedPort) close() {
+// close says goodbye if the process has been stopped, which ends ctx. An agent that exits on an error is down, and has not left.
+func (p *sharedPort) close(ctx context.Context) {
 	for _, h := range p.offline.Range {
 		h.(*mesh.Host).Close()
 	}
 	if p.root != nil {
+		if ctx.Err() != nil {
+			p.root.Leave()
+		}
 		p.root.Close()
 	}
 }

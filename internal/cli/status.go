@@ -38,8 +38,8 @@ gives the progress of each zone, and names the nodes that need attention.
 Give --join and --secret, or give --fleet with any node's --key, or with a --secret
 or --cert that the roster trusts.
 
-With --wait, status has an agent check the vault, and then waits for every node to
-have the version found there. It exits with 0 when they do, with 1 if the only nodes
+With --wait, status has every agent check the vault, and then waits for every node
+to have the version found there. It exits with 0 when they do, with 1 if the only nodes
 that lack the version have rejected it, or with 3 if the time runs out. Without --wait,
 status fails only if no node answers.
 
@@ -50,14 +50,7 @@ With --web, status keeps running, and serves a live page and /metrics for Promet
   mete status --config /etc/mete/mete.toml --json | jq .states`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			began := time.Now()
-			return eachDataset(cmd, &s, (*statusFlags).register, func(d configured[statusFlags], datasets int) error {
-				if datasets > 1 && d.flags.web != "" {
-					return usagef("--web shows one dataset; choose it with --dataset")
-				}
-				d.flags.options.Dataset = d.name
-				return d.flags.run(cmd, began)
-			})
+			return s.run(cmd)
 		},
 	}
 	s.register(cmd.Flags())
@@ -71,7 +64,7 @@ func (s *statusFlags) register(f *pflag.FlagSet) {
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
-	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and costs one listing of the vault.
+	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and has each agent look at the vault once.
 	// Give it after publishing a release. See journal/knowing-how-it-went.md.
 	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every node to be current, and exit with code 3 if some are not")
 	// Keeps a node that is down, is broken or lies from failing --wait. Off, since each such node may really lack
@@ -87,57 +80,90 @@ func (s *statusFlags) register(f *pflag.FlagSet) {
 	f.Var(new(datasetFlag), "dataset", "the `name` of the dataset, where agents sync several (default all those of --config)")
 }
 
-// run shows one dataset. --wait counts from began.
-func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
+// A watched dataset is one that the command shows.
+type watched struct {
+	configured[statusFlags]
+	*status.Watcher
+}
+
+// run shows each dataset of the config file, or the one that the flags describe.
+func (s *statusFlags) run(cmd *cobra.Command) error {
+	var datasets []watched
+	var watchers []*status.Watcher
+	err := eachDataset(cmd, s, (*statusFlags).register, func(d configured[statusFlags], count int) error {
+		if count > 1 && d.flags.web != "" {
+			return usagef("--web shows one dataset; choose it with --dataset")
+		}
+		d.flags.options.Dataset, d.flags.options.Watchers = d.name, count
+		w, err := d.flags.open(cmd)
+		if err == nil {
+			datasets, watchers = append(datasets, watched{d, w}), append(watchers, w)
+		}
+		return err
+	})
+	for _, d := range datasets {
+		defer d.flags.access.Follow(fleet.RefreshEvery, logger(cmd))()
+		defer d.Close()
+	}
+	if isUsage(err) || len(datasets) == 0 {
+		return err
+	} else if d := datasets[0]; d.flags.web != "" {
+		return d.blame(d.serve(cmd))
+	}
+	views, timedOut := datasets[0].flags.ask(cmd.Context(), watchers)
+	for i, d := range datasets {
+		err = errors.Join(err, d.blame(d.flags.show(cmd, views[i], timedOut)))
+	}
+	return err
+}
+
+// ask returns a View from each Watcher, after the wait if there is one.
+func (s *statusFlags) ask(ctx context.Context, watchers []*status.Watcher) (views []*status.View, timedOut bool) {
+	if s.wait == 0 {
+		return status.RefreshAll(ctx, watchers...), false
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.wait)
+	defer cancel()
+	views = status.Await(ctx, s.tolerate, watchers...)
+	return views, ctx.Err() != nil
+}
+
+// open checks the flags of one dataset, and returns its Watcher.
+func (s *statusFlags) open(cmd *cobra.Command) (*status.Watcher, error) {
 	switch {
 	case s.key+s.secret == "" || s.fleet == "" && (s.secret == "" || len(s.options.Join) == 0):
-		return usagef("--fleet and --key are both needed; --secret may stand for --key, and with --join for both")
+		return nil, usagef("--fleet and --key are both needed; --secret may stand for --key, and with --join for both")
 	case s.options.Timeout <= 0 || s.options.Every <= 0:
-		return usagef("--timeout and --refresh must be above 0")
+		return nil, usagef("--timeout and --refresh must be above 0")
 	case cmd.Flags().Changed("wait") && (s.wait <= 0 || s.web != ""):
-		return usagef("--wait must be above 0, and cannot go with --web")
+		return nil, usagef("--wait must be above 0, and cannot go with --web")
 	}
 	if err := cmp.Or(s.checkAdmission(), (&followerFlags{join: s.options.Join}).check(true)); err != nil {
-		return err
+		return nil, err
 	}
 	roster, key, err := s.admit(true)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.options.Access = s.access
-	defer s.access.Follow(fleet.RefreshEvery, logger(cmd))()
-	s.options.Transport = systemOf(cmd.Context()).Transport
-	watcher, err := status.NewWatcher(roster, key, s.options)
-	if err != nil {
-		return err
-	}
-	defer watcher.Close()
+	s.options.Access, s.options.Transport = s.access, systemOf(cmd.Context()).Transport
+	return status.NewWatcher(roster, key, s.options)
+}
 
+// serve runs the page until the command is stopped.
+func (d watched) serve(cmd *cobra.Command) error {
+	server, err := status.Serve(d.flags.web, d.Handler())
+	if err != nil {
+		return fmt.Errorf("--web: %w", err)
+	}
+	defer server.Close()
+	fmt.Fprintln(cmd.OutOrStdout(), server.URL)
+	<-cmd.Context().Done()
+	return nil
+}
+
+// show prints one dataset's View, and says why that fails the command, if so.
+func (s *statusFlags) show(cmd *cobra.Command, view *status.View, timedOut bool) (err error) {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
-	if s.web != "" {
-		server, err := status.Serve(s.web, watcher.Handler())
-		if err != nil {
-			return fmt.Errorf("--web: %w", err)
-		}
-		defer server.Close()
-		fmt.Fprintln(out, server.URL)
-		<-ctx.Done()
-		return nil
-	}
-	var view *status.View
-	timedOut := false
-	if s.wait > 0 {
-		left := time.Until(began.Add(s.wait))
-		if left <= 0 { // an earlier dataset has used up the time, but this one is still to be shown
-			left = s.options.Timeout
-		}
-		waiting, cancel := context.WithTimeout(ctx, left)
-		defer cancel()
-		view = watcher.Await(waiting, s.tolerate)
-		timedOut = waiting.Err() != nil
-	} else {
-		view = watcher.Refresh(ctx)
-	}
 	if s.json {
 		err = json.NewEncoder(jsonWriter{out}).Encode(view)
 	} else {

@@ -27,6 +27,9 @@ func (a Authority) id() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// issuer is id without the patterns, which the operator may change.
+func (a Authority) issuer() uint64 { return Authority{Certificate: a.Certificate}.id() }
+
 // NoMember is the Index of a node that is not on the roster.
 const NoMember = -1
 
@@ -40,6 +43,7 @@ type Node struct {
 	// These describe a node that is no member.
 	Viewer     bool   // it may only ask for status
 	Authority  uint64 // that admits it, as in Roster.Entitled
+	Issuer     uint64 // likewise, for Roster.ShutsOut
 	chain      []*x509.Certificate
 	usage      x509.ExtKeyUsage
 	expires    time.Time
@@ -96,7 +100,7 @@ func (r *Roster) admit(chain []*x509.Certificate, usage x509.ExtKeyUsage, now ti
 				continue
 			}
 		}
-		n := Node{Index: NoMember, Name: shownName(name), Viewer: !follows, Authority: a.id(), chain: chain, usage: usage, expires: expires}
+		n := Node{Index: NoMember, Name: shownName(name), Viewer: !follows, Authority: a.id(), Issuer: a.issuer(), chain: chain, usage: usage, expires: expires}
 		if follows {
 			return n, nil
 		}

@@ -123,16 +123,15 @@ func (id *Identity) Is(n Node) bool {
 	return strings.HasSuffix(n.Name, "#"+instanceTag(id.access.credential.Load().chain[0], id.access.instance))
 }
 
-// IsNamesake reports whether n, like this node, is no member, and has a certificate with the same name.
-func (id *Identity) IsNamesake(n Node) bool {
-	if id.Self != NoMember || n.Index != NoMember || len(n.chain) == 0 {
-		return false
-	}
-	return slices.Equal(namesOf(n.chain[0]), namesOf(id.access.credential.Load().chain[0]))
-}
-
 // Members is how many peers the roster has.
 func (id *Identity) Members() int { return len(id.roster.Peers) }
+
+// ShutsOut reports whether the operator has denied a node that was once admitted, or no longer trusts its authority.
+// It takes a Node's Name without the tag, and its Issuer.
+func (r *Roster) ShutsOut(name string, issuer uint64) bool {
+	i := slices.IndexFunc(r.Trust, func(a Authority) bool { return a.issuer() == issuer })
+	return i < 0 || !r.Trust[i].Secret && slices.ContainsFunc(r.Deny, func(pattern string) bool { return denies(pattern, name, !strings.Contains(name, "/")) })
+}
 
 // IsDenied reports whether a call has failed because the operator has shut the callee out.
 func IsDenied(err error) bool { return errors.Is(err, errDenied) }

@@ -56,7 +56,6 @@ var notBugs = map[string]kind{
 	"release-forgets-holder":          limit,
 	"rollback-leaver-holds-fleet":     limit,
 	"rekey-strands-hashless-follower": limit,
-	"missed-goodbye-fails-wait":       limit,
 
 	"united-copy-is-rebought":      limit,
 	"stale-peer-fails-alone":       limit,

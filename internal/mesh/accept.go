@@ -77,7 +77,7 @@ func (p *process) accept(caller *caller) {
 			p.admission.leave(caller)
 			return c.Conn
 		}
-		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember, Namesake: id.IsNamesake(*from), Route: c.route, detach: detach}, secure)
+		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember, Route: c.route, detach: detach}, secure)
 		secure.Close()
 	} else if !from.Viewer && c.host.addWorker(c.job) {
 		defer c.job.workers.Done()

@@ -2,9 +2,10 @@ package mesh
 
 // A follower has no links while its job waits or is stuck, once it is done, or under the direct rule. So it introduces
 // itself to a few members or nodes of --join for as long as it runs. Then 'mete status' finds it, and 'mete sync' reaches it.
-// An introduction gives a liar no more than a link does: an entry in the directory.
+// An introduction gives a liar no more than a link does: an entry in the directory, and one on the roll.
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -13,10 +14,9 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
@@ -25,17 +25,15 @@ import (
 )
 
 const (
-	// Under introduceProtocol the caller sends a line with its address. The callee answers with one byte.
+	// Under introduceProtocol the caller sends a line with its address, its token, and the secrets of its earlier runs. The callee answers with one byte.
 	introduceProtocol = "mete-introduce"
 	accepted          = 1
-	tethered          = 2 // accepted, but that address refuses calls, so the connection is to stay open; see tether.go
 	referred          = 3 // the callee lacks this dataset, and a list of nodes that have it follows; see rendezvous.go
 
 	introductions = 4  // so many nodes are to know a follower
 	mostTried     = 16 // nodes in a round
 
 	introduceTimeout = 10 * time.Second
-	callBackTimeout  = 2 * time.Second // the follower holds an admission slot meanwhile
 	reintroduceEvery = 2 * time.Minute
 )
 
@@ -50,47 +48,41 @@ func (h *Host) meet(stated, seenAt string) (address string, ok bool) {
 	return address, ok
 }
 
-// readIntroduction returns the address that a follower states.
-func readIntroduction(from Remote, conn net.Conn) (stated string, ok bool) {
+// readWords returns the line that a follower sends. It has at least one word.
+func readWords(from Remote, conn net.Conn) (words []string, ok bool) {
 	if from.Viewer || from.Index != fleet.NoMember {
-		return "", false
+		return nil, false
 	}
-	_, err := fmt.Fscanln(io.LimitReader(conn, 2*wire.MaxAddress), &stated)
-	return stated, err == nil
+	line, err := bufio.NewReader(io.LimitReader(conn, 2*wire.MaxAddress)).ReadString('\n')
+	words = strings.Fields(line)
+	return words, err == nil && len(words) > 0
 }
 
 // answerIntroduction is the Service for introduceProtocol.
-func (h *Host) answerIntroduction(ctx context.Context, from Remote, conn net.Conn) {
-	stated, ok := readIntroduction(from, conn)
-	if !ok || from.Route == Ambiguous {
+func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn) {
+	words, ok := readWords(from, conn)
+	if !ok || from.Route == Ambiguous || !areTokens(words[1:]) {
 		return
 	}
-	switch address, ok := h.meet(stated, conn.RemoteAddr().String()); {
-	case !ok:
-	case h.followers.refuses(address, func() bool { return h.isRefusedAt(ctx, address) }):
-		h.holdTether(address, from, conn)
-	default:
-		conn.Write([]byte{accepted}) // a caller that has gone needs no answer
+	run := Run{Name: from.Name, Issuer: from.Issuer}
+	if run.Address, ok = h.meet(words[0], conn.RemoteAddr().String()); !ok {
+		return
 	}
-}
-
-// isRefusedAt calls a follower back, which shows what a later refusal there will mean to 'mete status'.
-func (h *Host) isRefusedAt(ctx context.Context, address string) bool {
-	ctx, cancel := context.WithTimeout(ctx, callBackTimeout)
-	defer cancel()
-	self, open := h.introduction("")
-	if !open {
-		return false
+	if len(words) > 1 {
+		run.Token = words[1]
+		h.roll.addGoodbyes(words[2:], conn)
 	}
-	err := NewCall(self.id, At(address), introduceProtocol).Request(ctx, h.dialer, h.name, func(*tls.Conn) error { return nil })
-	return err != nil && h.network.Refused(err)
+	h.roll.add(RollEntry{Run: run}, meetingOn(conn))
+	conn.Write([]byte{accepted})                                 // a caller that has gone needs no answer
+	if _, holders, _ := h.enrolment.state(); len(holders) == 0 { // the first node of a fleet has had nobody to introduce itself to
+		h.Reintroduce()
+	}
 }
 
 // Introduce keeps this follower known until ctx ends. advertise is as in StatedAddress.
 // The first rounds come sooner, since the other nodes may be starting too.
 func (h *Host) Introduce(ctx context.Context, advertise string) {
-	seed := maphash.MakeSeed()                                             // each round picks the same nodes, or in time all would know all
-	breaks := rate.NewLimiter(rate.Every(reintroduceEvery), introductions) // or a liar could keep this node calling
+	seed := maphash.MakeSeed() // each round picks the same nodes, or in time all would know all
 	for round := 0; ctx.Err() == nil; {
 		wait := time.Second / 10
 		if self, ok := h.introduction(advertise); ok {
@@ -109,10 +101,6 @@ func (h *Host) Introduce(ctx context.Context, advertise string) {
 			case <-h.acquaintances.missed:
 				if round > 1 { // or else a round is due as soon
 					due, round = time.After(backoff.Jitter(time.Second)), 0
-				}
-			case <-h.ownTethers.broken:
-				if breaks.Allow() {
-					due, round = nil, 0
 				}
 			}
 		}
@@ -168,8 +156,9 @@ func (h *Host) introduction(advertise string) (self introduction, ok bool) {
 	return introduction{h.routes.identity(), StatedAddress(p.Addr(), advertise), h.followers.job}, true
 }
 
-// introduceToSome makes one round, and returns how many nodes have accepted.
-func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed) int {
+// candidates returns the nodes to try in one round, in order. With no roster, any node will do once those of --join have been tried,
+// so that the fleet's rolls outlast those nodes, and name them too.
+func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.Seed) []Target {
 	var all []Target
 	addresses, _ := h.network.JoinAddresses(ctx) // the job reports a name that has none
 	for _, address := range addresses {
@@ -181,8 +170,28 @@ func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maph
 	slices.SortFunc(all, func(x, y Target) int { // members first, since status trusts their word
 		return cmp.Or(min(y.Peer, 0)-min(x.Peer, 0), cmp.Compare(maphash.Comparable(seed, x), maphash.Comparable(seed, y)))
 	})
+	all = all[:min(len(all), mostTried)]
+	if !self.id.HasSeats() {
+		return all
+	}
+	_, others, _ := h.enrolment.state()
+	recent, _ := h.Followers(introductions)
+	for _, address := range recent {
+		others = append(others, At(address))
+	}
+	for _, to := range others {
+		if !slices.Contains(all, to) {
+			all = append(all, to)
+		}
+	}
+	return all
+}
+
+// introduceToSome makes one round, and returns how many nodes have accepted.
+func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed) int {
 	heard, seen, mayRefer := 0, map[Target]bool{}, mostTried
-	rest := all[:min(len(all), mostTried)]
+	rest := h.candidates(ctx, self, seed)
+	earlier, _, _ := h.enrolment.state()
 	for _, to := range rest {
 		seen[to] = true
 	}
@@ -190,13 +199,14 @@ func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maph
 		answers := make([]introduced, min(introductions-heard, len(rest)))
 		var calls sync.WaitGroup
 		for n := range answers {
-			calls.Go(func() { answers[n] = h.introduceTo(ctx, self, rest[n]) })
+			calls.Go(func() { answers[n] = h.introduceTo(ctx, self, rest[n], earlier) })
 		}
 		calls.Wait()
 		rest = rest[len(answers):]
 		for _, answer := range answers {
 			if answer.accepted {
 				heard++
+				h.enrolment.told(earlier)
 			}
 			for _, address := range answer.referrals {
 				if to := At(address); !seen[to] && mayRefer > 0 {
@@ -214,49 +224,29 @@ type introduced struct {
 	referrals []string
 }
 
-// introduceTo returns once the callee has answered. If the call becomes a tether, it goes on until the Host is closed.
-func (h *Host) introduceTo(ctx context.Context, self introduction, to Target) introduced {
+// introduceTo makes one introduction, and says goodbye for the earlier runs that had these secrets.
+func (h *Host) introduceTo(ctx context.Context, self introduction, to Target, earlier []string) (outcome introduced) {
 	ctx, cancel := context.WithTimeout(ctx, introduceTimeout)
 	defer cancel()
-	life, cut := context.WithCancel(h.life)
-	detach, outcome := context.AfterFunc(ctx, cut), make(chan introduced, 2)
+	defer context.AfterFunc(h.life, cancel)()
 	call := meetingCall(self.id, to, introduceProtocol, h.name, self.job)
-	talk := func(conn *tls.Conn) error {
+	_ = call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error { // the next round tries again
 		if self.id.Is(*call.Callee) {
 			return ErrSelf
 		}
-		fmt.Fprintln(conn, self.address) // if this fails, so does the read
+		fmt.Fprintln(conn, strings.Join(append([]string{self.address, h.Token()}, earlier...), " ")) // if this fails, so does the read
 		var answer [1]byte
-		if _, err := io.ReadFull(conn, answer[:]); err != nil {
-			return err
-		} else if answer[0] == referred && self.id.HasSeats() {
-			addresses, err := readReferrals(conn)
-			outcome <- introduced{referrals: addresses}
+		_, err := io.ReadFull(conn, answer[:])
+		if answer[0] == referred && self.id.HasSeats() {
+			outcome.referrals, err = readReferrals(conn)
 			return err
 		}
-		if call.Callee.Index == fleet.NoMember {
+		h.enrolment.sentTo(to, self) // the callee may have heard it, even if its answer is lost
+		if outcome.accepted = err == nil; outcome.accepted && call.Callee.Index == fleet.NoMember {
 			h.meet(to.Address, to.Address)
 			h.acquaintances.add(to.Address)
 		}
-		stays := answer[0] == tethered && detach()
-		if stays {
-			h.ownTethers.replace(to, cut)
-		}
-		if outcome <- (introduced{accepted: true}); stays {
-			h.ownTethers.keep(life, conn)
-		}
-		return nil
-	}
-	h.mu.Lock()
-	if h.closed {
-		outcome <- introduced{}
-	} else {
-		h.calls.Go(func() {
-			defer cut()
-			_ = call.Request(life, h.dialer, h.name, talk) // the next round tries again
-			outcome <- introduced{}
-		})
-	}
-	h.mu.Unlock()
-	return <-outcome
+		return err
+	})
+	return outcome
 }

@@ -61,10 +61,10 @@ func (r *rendezvous) services(label string) map[string]Service {
 	return map[string]Service{
 		DirectoryProtocol: func(ctx context.Context, from Remote, conn net.Conn) { r.of(label).answer(ctx, from, conn) },
 		introduceProtocol: func(_ context.Context, from Remote, conn net.Conn) {
-			if stated, ok := readIntroduction(from, conn); ok {
+			if words, ok := readWords(from, conn); ok {
 				d := r.of(label)
 				earlier := d.sample(maxReferred)
-				if _, ok := d.met(stated, conn.RemoteAddr().String()); ok {
+				if _, ok := d.met(words[0], conn.RemoteAddr().String()); ok {
 					io.WriteString(conn, string(rune(referred))+strings.Join(earlier, "\n")) // a caller that has gone needs no answer
 				}
 			}
@@ -116,9 +116,6 @@ func readReferrals(conn io.Reader) ([]string, error) {
 	addresses, err := ReadDirectory(start)
 	if start.N == 0 {
 		addresses = addresses[:max(len(addresses)-1, 0)] // the last may be cut short
-	}
-	for i, entry := range addresses {
-		addresses[i], _ = ParseFollower(entry)
 	}
 	return addresses, err
 }

@@ -24,11 +24,34 @@ type Release struct {
 
 func (r Release) printable() Release {
 	r.Name, r.Digest, r.To, r.Current = printable(r.Name, maxText), printable(r.Digest, maxDigest), printable(r.To, maxText), printable(r.Current, maxText)
-	r.Time = r.Time.UTC() // so that two can be compared
+	r.Time = printableTime(r.Time)
 	return r
 }
 
 func (r Release) fixed() bool { return r.Name != "" && r.Move == 0 }
+
+// A Standing is what the users of a node would see. The wait, the page, the metrics and the alerts all go by it.
+type Standing string
+
+const (
+	current  Standing = "current"
+	behind   Standing = "behind"
+	rejected Standing = "rejected"
+	down     Standing = "down"
+)
+
+// standing classifies a peer whose State is settled.
+func (p *Peer) standing() Standing {
+	switch {
+	case p.State == Done || p.State == Left || p.agrees && !p.Behind:
+		return current
+	case p.State == Rejected:
+		return rejected
+	case p.State == Silent || p.State == Unasked:
+		return down
+	}
+	return behind
+}
 
 // Standings count the nodes by what their users would see. Each node is in one.
 type Standings struct {
@@ -38,17 +61,8 @@ type Standings struct {
 	Down     int `json:"down"`     // it does not answer
 }
 
-func (s *Standings) add(p *Peer) {
-	switch {
-	case p.upToDate():
-		s.Current++
-	case p.State == Rejected:
-		s.Rejected++
-	case p.State == Silent || p.State == Unasked:
-		s.Down++
-	default:
-		s.Behind++
-	}
+func (s *Standings) of(standing Standing) *int {
+	return map[Standing]*int{current: &s.Current, behind: &s.Behind, rejected: &s.Rejected, down: &s.Down}[standing]
 }
 
 func (s Standings) text() string {
@@ -57,9 +71,12 @@ func (s Standings) text() string {
 }
 
 // chooseRelease takes the release and the move of the pointer from most of the nodes on the job. Two moves may make the same job,
-// as when a roll-out ends, so the job alone cannot show that a node has switched.
+// as when a roll-out ends, so the job alone cannot show that a node has switched. Where members may lie, a release needs more votes than they have.
 func (v *View) chooseRelease(records []peerRecord) {
-	votes, seals := map[Release]int{}, map[[2]string]int{}
+	votes, seals, liars := map[Release]int{}, map[[2]string]int{}, 0
+	if v.Job != nil {
+		liars = min(v.Job.mayLie(), (v.voters-1)/2)
+	}
 	rank := func(r Release) int { return votes[r] + len(records)*int(oneIf(r.Move != 0)) }
 	for i := range records {
 		w := &records[i]
@@ -73,11 +90,34 @@ func (v *View) chooseRelease(records []peerRecord) {
 			v.table, v.selection = seal[0], seal[1]
 		}
 		if r := w.report.Release; r.Name != "" && w.err == nil {
-			if votes[r]++; cmp.Or(cmp.Compare(rank(r), rank(v.Release)), cmp.Compare(r.Move, v.Release.Move)) > 0 {
+			if votes[r]++; votes[r] > liars && cmp.Or(cmp.Compare(rank(r), rank(v.Release)), cmp.Compare(r.Move, v.Release.Move)) > 0 {
 				v.Release = r
 			}
 		}
 	}
+}
+
+// findLatestMove notes the last move of the pointer that any agent is acting on. An agent on an earlier move has a mirror that lags,
+// and is not current however many share that mirror. Where nodes may lie, one node's word cannot say that of the others.
+func (v *View) findLatestMove(records []peerRecord) {
+	for _, w := range records {
+		if r := w.report; r.hasJob() && w.err == nil && !v.Job.Byzantine && r.Postponed == "" && r.Job.Roster == v.Job.Roster {
+			v.latestMove = max(v.latestMove, r.Release.Move)
+		}
+	}
+}
+
+// whyBehind says why a node that is done may not show the vault's latest version, if so.
+func (v *View) whyBehind(w *peerRecord) string {
+	switch r := w.report; {
+	case r.Behind != "":
+		return r.Behind
+	case w.unchecked:
+		return "it has not checked the vault since the wait began"
+	case r.Release.Move != 0 && r.Release.Move < v.latestMove:
+		return "another agent has seen a later move of the pointer"
+	}
+	return w.doubt
 }
 
 // onOtherMove reports whether an agent is acting on another move of the pointer than most are.
@@ -99,7 +139,7 @@ func (v *View) apart(p *Peer, w *peerRecord) bool {
 func (v *View) findAge() {
 	var times []int64
 	for _, p := range v.Peers[:v.voters] {
-		if p.upToDate() && !p.Shown.IsZero() {
+		if p.Standing == current && !p.Shown.IsZero() {
 			times = append(times, p.Shown.Unix())
 		}
 	}

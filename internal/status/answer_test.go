@@ -9,7 +9,7 @@ import (
 	"mete/internal/fleet"
 )
 
-// releasedNight has every member done with a release, under one move of the pointer, and the first has checked the vault.
+// releasedNight has every member done with a release, under one move of the pointer.
 func releasedNight(peers int) (*night, func(followers ...Report) *View) {
 	n := newNight(peers, 0)
 	for _, r := range n.reports {
@@ -19,7 +19,6 @@ func releasedNight(peers int) (*night, func(followers ...Report) *View) {
 	}
 	return n, func(followers ...Report) *View {
 		records := n.records()
-		records[0].checking = true
 		for i, r := range followers {
 			records = append(records, peerRecord{name: fmt.Sprint("f", i), address: fmt.Sprint("f:", i), report: &r, older: &r})
 		}
@@ -74,7 +73,7 @@ func TestAWaitNeedsEveryAgentOnTheSameMoveOfThePointer(t *testing.T) {
 	}{
 		{[]int{0, 1, 2}, "0", true},
 		{[]int{0}, "0", false},
-		{[]int{0}, "1", false}, // the agent that has checked is the odd one
+		{[]int{0}, "1", false}, // the others read a mirror that lags
 		{[]int{0, 1}, "0", false},
 		{[]int{0, 1}, "1", true},
 	} {
@@ -108,6 +107,21 @@ func TestAFollowerMayKeepAPartOrAReleaseOfItsOwn(t *testing.T) {
 		v := view(r)
 		if p := v.Peers[3]; p.State != c.want || (v.Unfinished("0") == "") != (c.want == Done) || c.want == Done && p.Digest != "blake3:aa" {
 			t.Errorf("%s: the follower is %s with %s, and a wait says %q", name, p.State, p.Digest, v.Unfinished("0"))
+		}
+	}
+}
+
+func TestOneLiarNamesNoRelease(t *testing.T) {
+	for _, honest := range []Release{{}, {Name: "monday"}} {
+		n, view := releasedNight(7)
+		for i, r := range n.reports {
+			if r.Job.Byzantine, r.Job.MayLie = true, 1; i > 0 {
+				r.Release = honest
+			}
+		}
+		n.reports[0].Release.Name = "forged"
+		if v := view(); v.Release != honest || v.Nodes.Current < 6 {
+			t.Errorf("the fleet has %+v, and status shows %+v with %s", honest, v.Release, v.Nodes.text())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package status
 
 // Nobody has a list of the followers. Each Report names some that its author has met, and a Watcher asks those in turn.
+// That finds the nodes that answer. For those that do not, see roll.go.
 
 import (
 	"cmp"
@@ -45,58 +46,27 @@ type follower struct {
 	joined bool          // it is among the first of --join
 	source source        // the best that has named it
 	named  time.Time
-
-	presence map[mesh.Target]mesh.Presence // what each member that could not call it has last said
 }
 
-// hasLeft reports whether its port refuses because it has gone. Where that has always refused, its tethers must tell:
-// none is open, and any that has broken is outweighed by more members than may lie, who have seen theirs closed.
-func (f *follower) hasLeft(liars int) bool {
-	said := map[mesh.Presence]int{}
-	for _, p := range f.presence {
-		said[p]++
-	}
-	return f.gone && (f.report != nil || said[mesh.Tethered] == 0 && (said[mesh.Unknown] == 0 || said[mesh.Departed] > liars))
-}
-
-// mostLiars is the largest number of liars that any member allows for. The lock is held.
-func (w *Watcher) mostLiars() (liars int) {
-	for _, p := range w.peers {
-		if p.report != nil {
-			liars = max(liars, p.report.Job.Liars)
-		}
-	}
-	return liars
-}
-
-// hearOf notes some entries of a list of followers. The lock is held.
-func (w *Watcher) hearOf(entries []string, by source, namer mesh.Target) {
+// hearOf notes some addresses of followers. The lock is held.
+func (w *Watcher) hearOf(addresses []string, by source) {
 	room := maxFollowers
 	if by == byFollower {
 		room = maxHearsay
 	}
-	for _, entry := range entries {
-		address, presence := mesh.ParseFollower(entry)
+	for _, address := range addresses {
 		if w.followers[address] == nil && len(w.followers) < room {
 			w.followers[address] = &follower{peerRecord: peerRecord{address: address}}
 		}
 		if f := w.followers[address]; f != nil && by >= f.source {
 			f.named, f.source = time.Now(), by
-			if delete(f.presence, namer); presence != mesh.Callable && by == byMember {
-				if f.presence == nil {
-					f.presence = map[mesh.Target]mesh.Presence{}
-				}
-				f.presence[namer] = presence
-			}
-		} else if f == nil && by == byMember {
-			w.dropped = time.Now()
 		}
 	}
 }
 
 // metBy returns the followers that a node has met: all of them, if the question is for all and they are due.
 func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
-	if p.unlisted = 0; q.whole && q.as.HasSeats() && mesh.LacksDataset(p.err) { // a node of --join knows who has it
+	if q.whole && q.as.HasSeats() && mesh.LacksDataset(p.err) { // a node of --join knows who has it
 		return mesh.Referrals(w.ctx, w.dialer, q.as, q.to.Address, w.options.Dataset)
 	} else if p.err != nil {
 		return nil
@@ -109,9 +79,6 @@ func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
 			})
 			p.listed, p.inList = time.Now(), len(addresses)
 		}
-		if q.word == byMember {
-			p.unlisted = max(all-p.inList, 0)
-		}
 	}
 	return append(addresses, p.report.Met...)
 }
@@ -120,7 +87,6 @@ func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
 func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	liars := w.mostLiars()
 	for address, f := range w.followers {
 		q, gap := question{w.identity, mesh.At(address), w.open, f.joined, byFollower}, w.every()
 		if len(w.roster.Peers) == 0 {
@@ -133,31 +99,13 @@ func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
 			gap = max(gap, rareEvery)
 		}
 		switch {
-		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.hasLeft(liars) || !w.waiting):
+		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && !w.roll.answeredAt(f):
 			delete(w.followers, address)
 		case !onlyNew || f.asked.IsZero():
 			answers = w.askIfDue(answers, q, &f.peerRecord, &f.asking, gap)
 		}
 	}
 	return answers
-}
-
-// followerRecords returns one record for each follower that is known to be in the fleet, in the order of their names:
-// it has answered, or a member has heard from it. One that has left is shown only if it was a get that was done. The lock is held.
-func (w *Watcher) followerRecords() []peerRecord {
-	byName, liars := map[string]peerRecord{}, w.mostLiars()
-	for address, f := range w.followers {
-		switch {
-		case f.hasLeft(liars) && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
-		case f.report == nil && f.source == byMember:
-			byName[address] = f.peerRecord
-		case f.report != nil && f.name != "" && f.answered.After(byName[f.name].answered):
-			byName[f.name] = f.peerRecord
-		}
-	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b peerRecord) int {
-		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.address, b.address))
-	})
 }
 
 // placeFollowers fills in the Peers that come after the roster's. A follower's place is its own word,

@@ -155,8 +155,8 @@ func (s *scrape) fleet(v *View) {
 	for _, g := range v.Regions {
 		s.add(fmt.Sprintf("mete_fleet_held_ratio{region=%s}", label(g.Name)), g.Part, "Mean fraction of the data held by peers that answer or have left.")
 	}
-	for standing, nodes := range []int{v.Nodes.Current, v.Nodes.Behind, v.Nodes.Rejected, v.Nodes.Down} {
-		s.add(fmt.Sprintf("mete_fleet_nodes{standing=%q}", []string{"current", "behind", "rejected", "down"}[standing]), float64(nodes), "Nodes by whether they have the fleet's release.")
+	for _, standing := range []Standing{current, behind, rejected, down} {
+		s.add(fmt.Sprintf("mete_fleet_nodes{standing=%q}", standing), float64(*v.Nodes.of(standing)), "Nodes by whether they have the fleet's release.")
 	}
 	if v.Since > 0 {
 		s.add("mete_fleet_release_timestamp_seconds", float64(v.Since), "When the fleet's release was published, or outside a repository, when the median agent switched to it.")
@@ -173,6 +173,7 @@ func (s *scrape) fleet(v *View) {
 	s.add("mete_fleet_dataset_bytes", float64(v.Job.Bytes), "The size of the job's data.")
 	s.add("mete_fleet_read_chunks", float64(v.Reads.Total), "The sum of the peers' reads for this job.")
 	s.add("mete_fleet_most_read_chunks", float64(v.Reads.Most), "The most that one peer has read for this job.")
+	s.add("mete_fleet_most_read_ratio", v.Reads.MostCredits, "The most that one peer has read for this job, divided by its own credit.")
 	s.add("mete_fleet_share_chunks", v.Job.Share, "One copy divided among the healthy peers.")
 	s.add("mete_fleet_credit_chunks", float64(v.Reads.Credit), "What the median peer may read on suspicion alone.")
 	s.add("mete_fleet_remaining_seconds", v.LastLeft, "Estimated time for the last peer that is moving, or 0.")

@@ -23,6 +23,7 @@ import (
 	"unicode"
 
 	"mete/internal/dataset"
+	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/lend"
 	"mete/internal/mesh"
@@ -43,7 +44,12 @@ type Job struct {
 	Liars  int     `json:"liars"`
 	// Byzantine says that nodes may lie: Liars of the members, and any number of the followers.
 	Byzantine bool `json:"byzantine,omitempty"`
+	// MayLie is job.Job.MayLie.
+	MayLie int `json:"may_lie,omitempty"`
 }
+
+// mayLie is how many members' word on the fleet counts for nothing.
+func (j *Job) mayLie() int { return max(j.Liars, j.MayLie) }
 
 // A Report is what a peer says of itself and of the others.
 type Report struct {
@@ -75,12 +81,15 @@ type Report struct {
 	Unnamed   bool `json:"unnamed,omitempty"`   // it is an agent, and Dataset is only the end of its URL
 	Ambiguous bool `json:"ambiguous,omitempty"` // the question named none of its several datasets
 
-	Mirror string `json:"mirror,omitempty"` // the same for agents that look for a new version in the same places
+	// Checked is the number of the last request for a check of the vault that an agent has carried out; see AcceptCheck.
+	Checked int64 `json:"checked,omitempty"`
 
 	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
 	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
-	Met      []string `json:"met,omitempty"`      // some followers, for mesh.ParseFollower
+	Met      []string `json:"met,omitempty"`      // the addresses of some followers
 	MetInAll int      `json:"met_in_all,omitempty"`
+	Token    string   `json:"token,omitempty"` // as in mesh.Run
+	Roll     string   `json:"roll,omitempty"`  // mesh.Host.RollVersion
 
 	// These may come with no Job, from an agent that has yet to begin one.
 	Failed    string  `json:"failed,omitempty"`             // why its last sync failed
@@ -107,7 +116,7 @@ type Shown struct {
 }
 
 func (s Shown) printable() Shown {
-	return Shown{printable(s.Release, maxText), s.Time, printable(s.Digest, maxDigest), printable(s.Pinned, maxText), printable(s.Rejected, maxText), printable(s.HookFailed, maxText)}
+	return Shown{printable(s.Release, maxText), printableTime(s.Time), printable(s.Digest, maxDigest), printable(s.Pinned, maxText), printable(s.Rejected, maxText), printable(s.HookFailed, maxText)}
 }
 
 // Bounds on what a Report may make its reader hold.
@@ -145,14 +154,14 @@ func readReport(from io.Reader) (*Report, error) {
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &r.Table, &r.Selection, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Token, &r.Roll, &r.Table, &r.Selection, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
 	r.Behind, r.Place, r.Shown = printable(r.Behind, maxText), printable(r.Place, maxText), r.Shown.printable()
 	r.Release = r.Release.printable()
-	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(entry string) bool { return !mesh.IsFollowerEntry(entry) })
+	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(address string) bool { return fleet.CheckAddress(address) != nil })
 	return r, nil
 }
 
@@ -173,6 +182,14 @@ func printable(text string, limit int) string {
 		}
 		return c
 	}, text)
+}
+
+// printableTime returns a time in UTC, so that two can be compared, or zero if JSON could not hold it.
+func printableTime(t time.Time) time.Time {
+	if t = t.UTC(); t.Year() < 1 || t.Year() > 9999 {
+		return time.Time{}
+	}
+	return t
 }
 
 // part is the fraction of the dataset that the peer holds.
@@ -210,11 +227,9 @@ type Reporter struct {
 	Version string           // of the build
 	Dataset string           // a short name, which is no secret
 	Traffic *backend.Traffic // may be nil
-	// Met, if not nil, returns some of the followers that this node has met, as mesh.Host.ListFollowers does.
-	Met func(limit int) (addresses []string, total int)
+	Host    *mesh.Host       // whose followers Answer names; may be nil
 
 	mu     sync.Mutex
-	mirror string
 	poll   func() protocol.Status // nil until the first job
 	began  time.Time
 	report Report
@@ -240,7 +255,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.poll, r.began, r.made, r.failure, r.waiting = poll, time.Now(), time.Time{}, "", ""
 	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
 		ID: short(j.FleetID()), Shape: j.ShapeTag(), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
-		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
+		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, MayLie: j.MayLie(), Byzantine: j.Declaration.Byzantine,
 	}}
 	if r.report.Release = r.release; j.Seats {
 		r.report.Seats = j.Peers
@@ -271,13 +286,6 @@ func (r *Reporter) SetPlace(place string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Place = place
-}
-
-// SetMirror says where an agent looks for a new version. Only a short hash of that is reported.
-func (r *Reporter) SetMirror(places ...string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.mirror = short(sha256.Sum256([]byte(strings.Join(places, "\n"))))
 }
 
 // SetFollower says whether the node takes no part in the reads of the job being followed.
@@ -317,6 +325,16 @@ func (r *Reporter) Looked(trouble string) {
 	}
 }
 
+// SinceLook returns how long ago an agent last checked the vault without trouble, or 0 before its first check.
+func (r *Reporter) SinceLook() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.looked.IsZero() {
+		return 0
+	}
+	return time.Since(r.looked)
+}
+
 // current reports false while there is nothing to say.
 func (r *Reporter) current() (Report, bool) {
 	r.mu.Lock()
@@ -334,7 +352,7 @@ func (r *Reporter) current() (Report, bool) {
 	}
 	// A long reason would push the whole Report past what its reader takes.
 	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed, r.shown.Rejected, r.shown.Pinned, r.shown.HookFailed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
-	now.Protocol, now.Dataset, now.Succeeded, now.Mirror = job.Version, printable(r.Dataset, maxWord), r.succeeded, r.mirror
+	now.Protocol, now.Dataset, now.Succeeded = job.Version, printable(r.Dataset, maxWord), r.succeeded
 	if now.Shown = r.shown; now.Failed != "" {
 		now.Done, now.Waiting = false, ""
 	}
@@ -347,24 +365,32 @@ func (r *Reporter) current() (Report, bool) {
 // Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.
 func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 	if report, ok := r.current(); ok {
-		if report.Get = true; r.Met != nil {
-			report.Met, report.MetInAll = r.Met(maxMet)
+		if report.Get = true; r.Host != nil {
+			report.nameFollowers(r.Host)
 		}
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}
 }
 
-// ServeAgent is Answer for an agent's Host. behind gives Report.Behind.
-func (r *Reporter) ServeAgent(host *mesh.Host, behind func() string) {
+func (r *Report) nameFollowers(host *mesh.Host) {
+	r.Met, r.MetInAll = host.Followers(maxMet)
+	r.Token, r.Roll = host.Token(), host.RollVersion()
+}
+
+// ServeAgent is Answer for an agent's Host. checked and behind give the Report's fields of those names.
+func (r *Reporter) ServeAgent(host *mesh.Host, checked func() int64, behind func() string) {
 	host.Handle(mesh.StatusProtocol, func(_ context.Context, from mesh.Remote, conn net.Conn) {
-		why := behind() // first, or it might vouch for a later job than the one reported
+		// These come first, or they might vouch for a later job than the one reported.
+		check := checked()
+		why := behind()
 		report, ok := r.current()
 		if !ok { // it says what its first job waits for
 			report.Postponed = why
 		}
 		report.Behind = cmp.Or(behind(), why) // and again, for a job that was begun and done meanwhile
 		report.Agent, report.Unnamed, report.Ambiguous = true, host.Name() == "", from.Route == mesh.Ambiguous
-		report.Met, report.MetInAll = host.ListFollowers(maxMet)
+		report.Checked = check
+		report.nameFollowers(host)
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	})
 }

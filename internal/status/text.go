@@ -99,6 +99,9 @@ func (v *View) writeSummary(out io.Writer) {
 	}
 	if v.Reads.Most > 0 || v.Reads.Credit > 0 {
 		fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
+		if v.Reads.Most > v.Reads.Credit {
+			fmt.Fprintf(out, "\tThe most that any peer has read is %.2f times its own credit.\n", v.Reads.MostCredits)
+		}
 	}
 	if v.Followers > 0 {
 		v.writeFollowers(out)

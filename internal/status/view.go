@@ -28,6 +28,7 @@ const (
 	Rejected  State = "rejected"  // an agent that has the latest version, and whose own test of it has failed
 	Postponed State = "postponed" // an agent that is not syncing, and could not sync a new version now
 	Astray    State = "astray"    // it works on another job than most
+	Behind    State = "behind"    // its job is done, but it may not show the latest version, and says why
 	Done      State = "done"
 	Waiting   State = "waiting" // it cannot go on, and says why
 	Slow      State = "slow"
@@ -35,7 +36,7 @@ const (
 )
 
 // states is in the order in which they are shown: good news first.
-var states = []State{Done, Left, Working, Slow, Waiting, Postponed, Pinned, Astray, Silent, Rejected, Failed, Differs, Convicted, Unasked}
+var states = []State{Done, Left, Working, Behind, Slow, Waiting, Postponed, Pinned, Astray, Silent, Rejected, Failed, Differs, Convicted, Unasked}
 
 const (
 	slowLag       = 0.15 // a slow peer is this part of the dataset behind the median
@@ -86,11 +87,10 @@ type View struct {
 	LastLeft    float64 `json:"last_seconds_left"`
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
 
-	voters           int     // the first so many Peers decide the job and the digest: the roster's, or all if there is none
-	seats            int     // as in Report
-	table, selection string  // of Job, as in Report
-	unheard          bool    // there are followers whose addresses are not known
-	panels           []panel // see planChecks
+	voters           int    // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	seats            int    // as in Report
+	table, selection string // of Job, as in Report
+	latestMove       int64  // see findLatestMove
 }
 
 // A Group sums up a zone, a region, or the whole fleet.
@@ -113,6 +113,8 @@ type Reads struct {
 	Most   int64 `json:"most"`
 	// Credit is what the median peer may read on hints alone. Beyond it, only its own progress permits more.
 	Credit int64 `json:"credit"`
+	// MostCredits is the most that any peer has read, in multiples of its own credit. A follower has none, and is held to Credit.
+	MostCredits float64 `json:"most_credits"`
 	// Direct is what the same peers would read for the whole job, without mete.
 	Direct float64 `json:"direct"`
 }
@@ -125,6 +127,7 @@ type Peer struct {
 	Follower bool      `json:"follower,omitempty"`
 	Address  string    `json:"address,omitempty"` // if it is not on the roster
 	State    State     `json:"state"`
+	Standing Standing  `json:"standing"`
 	Note     string    `json:"note,omitempty"`
 	Version  string    `json:"version,omitempty"`
 	Protocol string    `json:"protocol,omitempty"`
@@ -143,16 +146,12 @@ type Peer struct {
 	AccusedBy   int      `json:"accused_by"`
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
-	target               mesh.Target
-	agrees               bool   // it is convicted, but reports that it is done with the fleet's digest
-	get                  bool   // as in Report
-	mirror               string // likewise
-	agent, own, checking bool   // as in Report and peerRecord
-	mustCheck            bool   // see planChecks
-	fixed                bool   // it stays on one release while the fleet does not, so its check of the vault shows nothing
-	apart                bool   // see View.apart
-	rejects              bool   // its rejection is of the fleet's job, and it knows of no newer version
-	unvouched            bool   // it keeps a part outside a repository, where the seal's table does not show whether files have been renamed since
+	target  mesh.Target
+	agrees  bool // it is convicted, but reports that it is done with the fleet's digest
+	get     bool // as in Report
+	agent   bool // likewise
+	apart   bool // see View.apart
+	rejects bool // its rejection is of the fleet's job, and it knows of no newer version
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -167,6 +166,7 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.Agreed = false
 	}
 	v.chooseRelease(records)
+	v.findLatestMove(records)
 	for i := range records {
 		if v.onJob(&records[i]) && len(roster.Peers) == 0 {
 			v.seats = max(v.seats, records[i].report.Seats)
@@ -190,9 +190,11 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.Peers[i].agrees = p.agrees && p.Digest == v.Digest
 	}
 	v.findSlow()
+	for i := range v.Peers {
+		v.Peers[i].Standing = v.Peers[i].standing()
+	}
 	v.sumUp(records)
 	v.name(records)
-	v.planChecks()
 	v.findAge()
 	return v
 }
@@ -233,7 +235,7 @@ func (v *View) Answered() bool {
 // followersMayLie is taken to be so unless most members say otherwise.
 func (v *View) followersMayLie() bool { return !v.Agreed || v.Job.Byzantine }
 
-func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
+func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.mayLie() }
 
 // countAccusations counts who accuses whom, and then again without the accusations that convicted peers made.
 func (v *View) countAccusations(records []peerRecord) {
@@ -270,22 +272,22 @@ func (v *View) countAccusations(records []peerRecord) {
 func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
-		p.Version, p.Protocol, p.mirror = r.Version, r.Protocol, r.Mirror
+		p.Version, p.Protocol = r.Version, r.Protocol
 		p.Release, p.Shown = r.Shown.Release, r.Shown.Time
-		p.fixed = r.Release.fixed() && v.Release.Move != 0
-		p.agent, p.get, p.own, p.checking = r.Agent, r.Get, w.own, w.checking
+		p.agent, p.get = r.Agent, r.Get
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
 		if r.Done {
-			p.Digest, p.Behind, p.Note = r.Digest, r.Behind != "", r.Behind
+			p.Digest, p.Note = r.Digest, v.whyBehind(w)
 		}
 	} else if p.apart = v.apart(p, w); p.apart {
-		p.Part, p.Reads, p.Links, p.unvouched = r.part(), r.Reads, r.Links, r.Agent && r.Release.Name == ""
+		p.Part, p.Reads, p.Links = r.part(), r.Reads, r.Links
 		if r.Done {
-			p.Digest, p.Behind, p.Note = cmp.Or(r.Release.Digest, r.Digest), r.Behind != "", r.Behind
+			p.Digest, p.Note = cmp.Or(r.Release.Digest, r.Digest), v.whyBehind(w)
 		}
 	}
+	p.Behind = p.Note != ""
 	fits := v.onJob(w) || p.apart
 	switch {
 	case p.State == Convicted: // as an honest peer can be, for one damaged read
@@ -300,7 +302,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State, p.Note = Astray, fmt.Sprintf("its protocol is %s, not %s, so it cannot work with this release of mete", cmp.Or(r.Protocol, unknown), job.Version)
 	case r.Shown.Rejected != "":
 		p.State, p.Note = Rejected, r.Shown.Rejected
-		p.rejects = fits && !v.onOtherMove(r) && (r.Behind == "" || r.Behind == HasRejected)
+		p.rejects = fits && !v.onOtherMove(r) && !w.unchecked && (r.Behind == "" || r.Behind == HasRejected)
 	case r.Shown.Pinned != "":
 		p.State, p.Note = Pinned, r.Shown.Pinned
 	case r.Failed != "":
@@ -315,6 +317,8 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State = Astray
 		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s); its log says how it disagrees",
 			r.Job.ID, cmp.Or(r.DataVersion, unknown), cmp.Or(r.Dataset, unknown), r.Job.Rule, r.Job.Bytes, r.Job.Roster)
+	case p.Behind:
+		p.State = Behind
 	case r.Done:
 		p.State = Done
 	case r.Waiting != "":
@@ -346,7 +350,7 @@ func (v *View) compareDigests() {
 			v.Digest = digest
 		}
 	}
-	if voters > 0 && v.Job.Byzantine && (votes[v.Digest] <= min(v.Job.Liars, v.voters-1) || !v.Agreed) {
+	if voters > 0 && v.Job.Byzantine && (votes[v.Digest] <= min(v.Job.mayLie(), v.voters-1) || !v.Agreed) {
 		if v.Digest = ""; len(votes) > 1 {
 			v.Doubt = "the peers that are done report different digests, and too few are done to tell which is right"
 		}
@@ -362,11 +366,6 @@ func (v *View) compareDigests() {
 
 // present reports whether a peer's progress says anything about the fleet's.
 func (p *Peer) present() bool { return p.Counted && p.State != Silent && p.State != Failed }
-
-// sound reports whether a peer answers, and has not stopped at a failure.
-func (p *Peer) sound() bool {
-	return !slices.Contains([]State{Silent, Failed, Pinned, Rejected}, p.State)
-}
 
 func (v *View) findSlow() {
 	var parts []float64
@@ -390,11 +389,11 @@ func (v *View) sumUp(records []peerRecord) {
 	for i, p := range v.Peers {
 		regions.add(p.Region, &p)
 		zones.add(p.zone(), &p)
-		v.Nodes.add(&p)
+		*v.Nodes.of(p.Standing)++
 		if v.Group.add(&p); p.Follower {
 			v.Followers++
 		}
-		if p.Left > 0 || p.finished() {
+		if p.Left > 0 || p.Standing == current {
 			left = append(left, p.Left)
 		}
 		if p.Counted {
@@ -430,6 +429,13 @@ func (v *View) sumUp(records []peerRecord) {
 	}
 	v.Reads.Median, v.Reads.Most = medianAndMost(reads)
 	v.Reads.Credit, _ = medianAndMost(credits)
+	for i, p := range v.Peers {
+		if !p.Counted && !p.apart || i >= v.voters && v.followersMayLie() {
+			continue
+		} else if credit := cmp.Or(records[i].report.Credit, v.Reads.Credit); credit > 0 {
+			v.Reads.MostCredits = max(v.Reads.MostCredits, float64(p.Reads)/float64(credit))
+		}
+	}
 	v.Reused, _ = medianAndMost(reused)
 	v.Moved, _ = medianAndMost(moved)
 	v.TypicalLeft, v.LastLeft = medianAndMost(left)
@@ -451,6 +457,8 @@ func (v *View) absentMembers() int {
 func (v *View) stuck() bool {
 	return v.Slowest != "" && v.Job != nil && v.absentMembers() > v.Job.Faulty
 }
+
+func (p *Peer) isMember() bool { return p.Address == "" }
 
 func (p *Peer) zone() string { return place.Place{Region: p.Region, Zone: p.Zone}.String() }
 

@@ -97,7 +97,7 @@ func TestStatesAndSums(t *testing.T) {
 	v := n.view()
 
 	wantStates(t, v, Silent, Slow, Waiting, Astray, Done, Convicted, Working, Working, Working)
-	if want := (Reads{Total: 26000, Median: 4000, Most: 6000, Credit: 7500, Direct: 24e6}); v.Reads != want {
+	if want := (Reads{Total: 26000, Median: 4000, Most: 6000, Credit: 7500, MostCredits: 0.8, Direct: 24e6}); v.Reads != want {
 		t.Errorf("reads are %+v, want %+v", v.Reads, want)
 	}
 	if v.TypicalLeft != 100 || v.LastLeft != 900 {
@@ -191,6 +191,8 @@ func FuzzReport(f *testing.F) {
 	f.Add([]byte(`{"waiting":"\u001b[2J\u009b\n","version":"\u001b","job":{"rule":"\u001b]0;x\u0007"}}`))
 	f.Add([]byte(`{"seconds":1e-320,"held_bytes":9,"job":{"share":1e-320},"convicted":"////////"}`))
 	f.Add([]byte(`{"reads":-1,"job":{"share":1e308}}`))
+	f.Add([]byte(`{"shown":{"time":"2026-01-01T00:00:00+24:00"}}`))
+	f.Add([]byte(`{"protocol":"` + job.Version + `","job":{"id":"a"},"release":{"name":"a","time":"9999-12-31T23:00:00-12:00"}}`))
 	f.Add([]byte(`null`))
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		r, err := readReport(bytes.NewReader(answer))
@@ -271,19 +273,20 @@ func TestAWaitEndsEarlyOnlyIfNothingButRejectionsIsLeft(t *testing.T) {
 		tolerated Tolerance
 		ends      bool
 	}{
-		{"d+ d r", "0", true},
-		{"r+ r r", "0", true},
-		{"d d r", "0", false},
-		{"d+ w r", "0", false},
-		{"d+ d n", "0", false},
-		{"n+ r r", "0", false},
-		{"d d r+", "1", false}, // it can still succeed, once another agent has checked
-		{"d r r+", "1", true},
+		{"d+ d+ r+", "0", true},
+		{"r+ r+ r+", "0", true},
+		{"d+ d r+", "0", false},
+		{"d+ d+ r", "0", false},
+		{"d+ w r+", "0", false},
+		{"d+ d+ n+", "0", false},
+		{"n+ r+ r+", "0", false},
+		{"d d r+", "1", false}, // it can still succeed, once the others have checked
+		{"d r+ r+", "1", true},
 	} {
 		n, agents := newNight(3, 0), strings.Fields(c.agents)
 		records := n.records()
 		for i, r := range n.reports {
-			r.Agent, r.Done, records[i].checking = true, agents[i][0] == 'd', strings.Contains(agents[i], "+")
+			r.Agent, r.Done, records[i].unchecked = true, agents[i][0] == 'd', !strings.Contains(agents[i], "+")
 			if r.Behind = map[byte]string{'r': HasRejected, 'n': "it has yet to switch"}[agents[i][0]]; r.Behind != "" {
 				r.Shown.Rejected = "the reason"
 			}
@@ -312,37 +315,42 @@ func TestTheSummaryHedgesOnlyWhenMembersAreMissing(t *testing.T) {
 	}
 }
 
-// Each agent is written as its mirror's letter, with + if it has checked, * if it has the operator's name, and f if it is a follower.
-func TestAWaitNeedsAnHonestCheckOfEachMirror(t *testing.T) {
+// An agent is written as + if it has checked the vault, - if it has not, and w if it is working. g is a get that is done.
+func TestAWaitNeedsEachAgentsOwnCheck(t *testing.T) {
 	for _, c := range []struct {
 		agents    string
-		tolerated int
+		tolerated Tolerance
 		succeeds  bool
 	}{
-		{"a*+ a a a", 0, true},
-		{"a+ a+ a a", 0, true},
-		{"a+ a a a", 0, false},
-		{"a*+ a b b", 0, false},
-		{"a*+ a b+ b", 0, false}, // the one that has checked b may lie
-		{"a*+ a b+ b+", 0, true},
-		{"a*+ a a b+", 0, true},
-		{"a*+ a a b+ bf", 0, false},
-		{"a*+ a a b+ bf+", 0, true},
-		{"a*+ a a a bf", 1, true},
-		{"a a b b a*f+ b*f+", 0, false}, // either has only taken the operator's name
+		{"++++", "0", true},
+		{"+++-", "0", false},
+		{"+++-", "1", true},
+		{"w+++", "1", true},
+		{"+---", "2", false},
+		{"gggg", "0", true},
+		{"ggg-", "1", false},
+		{"ggg+", "0", true},
 	} {
-		n, agents := newNight(4, 1), strings.Fields(c.agents)
-		records := make([]peerRecord, len(agents))
-		for i, agent := range agents {
-			r := *n.reports[0]
-			r.Done, r.Agent, r.Job.Byzantine, r.Mirror = true, true, true, agent[:1]
-			if records[i].record(&r, nil); strings.Contains(agent, "f") {
-				records[i].address = fmt.Sprint("follower:", i)
-			}
-			records[i].own, records[i].checking = strings.Contains(agent, "*"), strings.Contains(agent, "+")
+		n := newNight(4, 1)
+		records := n.records()
+		for i, r := range n.reports {
+			r.Done, r.Agent, r.Get, records[i].unchecked = c.agents[i] != 'w', c.agents[i] != 'g', c.agents[i] == 'g', c.agents[i] == '-'
 		}
-		if rest := newView(n.roster, records).Unfinished(Tolerance(fmt.Sprint(c.tolerated))); (rest == "") != c.succeeds {
-			t.Errorf("%s: a wait says %q", c.agents, rest)
+		v := newView(n.roster, records)
+		if rest := v.Unfinished(c.tolerated); (rest == "") != c.succeeds || v.Nodes.Behind != strings.Count(c.agents, "-")+strings.Count(c.agents, "w") {
+			t.Errorf("%s: with %s, a wait says %q", c.agents, v.Nodes.text(), rest)
 		}
+	}
+}
+
+func TestEachPeerIsHeldToItsOwnCredit(t *testing.T) {
+	n := newNight(5, 0)
+	n.reports[0].Reads, n.reports[0].Credit = 60000, 100000 // it reads a copy for its region
+	if got := n.view().Reads.MostCredits; got != 0.6 {
+		t.Errorf("the most that a peer has read is %v of its credit", got)
+	}
+	n.reports[1].Reads, n.reports[1].Credit, n.reports[1].Follower = 22500, 0, true
+	if got := n.view().Reads.MostCredits; got != 3 {
+		t.Errorf("a follower that overdraws has read %v of a member's credit", got)
 	}
 }

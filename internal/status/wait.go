@@ -2,11 +2,11 @@ package status
 
 // 'mete status --wait' succeeds only on positive evidence, and View.Unfinished alone decides whether there is enough:
 //
-//   - An agent has checked the vault since the command began, and is done with what it found. So has one for each mirror; see checks.go.
-//     A fleet that is known to have only gets needs no check, since no node of it would move to a newer version.
+//   - Every node that is known is current, and an agent is that only once it has checked the vault since the command began.
+//     Silence is not current. The operator may tolerate some nodes, but not all the agents.
 //   - The job is of the dataset and the roster that were asked for.
-//   - Every node that is known is done with that job, and with the same digest, under the same move of a repository's pointer. Silence is not done.
-//     The operator may tolerate some nodes, and a follower may have a part or a release of its own; see View.apart.
+//   - Those nodes are done with that job, and with the same digest, under the same move of a repository's pointer.
+//     A follower may have a part or a release of its own; see View.apart.
 //
 // The wait fails before its time is up only if the same evidence shows that nothing but rejections is left to wait for.
 
@@ -15,18 +15,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"mete/internal/backoff"
 )
 
 // HasRejected is the Report.Behind of an agent whose own test has failed on the latest version that it knows of.
 const HasRejected = "it has rejected the new version"
-
-// upToDate reports whether a peer has its copy in place, and knows of no newer version.
-func (p *Peer) upToDate() bool { return (p.State == Done || p.State == Left || p.agrees) && !p.Behind }
-
-// finished is upToDate for a wait, which may also need the peer's own check of the vault.
-func (p *Peer) finished() bool { return p.upToDate() && (p.checking || !p.mustCheck) }
 
 // unmet counts the nodes of --members that nobody has heard from.
 func (v *View) unmet() int { return max(v.seats-v.Size, 0) }
@@ -41,17 +36,16 @@ func (v *View) Unfinished(tolerated Tolerance) string {
 		return stragglers + "; " + v.Doubt
 	case v.Doubt != "" || stragglers != "":
 		return stragglers + v.Doubt
-	case v.unheard:
-		return "the followers could not all be listed"
 	case !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.get }):
-		return ""
+	case !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.agent && p.Standing == current }):
+		return "no agent has finished checking the vault for a newer version"
 	}
-	return v.unchecked()
+	return ""
 }
 
 // stragglers names the nodes that have yet to finish, unless they are all tolerated.
 func (v *View) stragglers(tolerated Tolerance) string {
-	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() })
+	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.Standing == current })
 	unlisted, unknown := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" }), v.unmet()
 	if len(peers)+unknown <= tolerated.of(v.Size+unknown) && len(peers) < v.Size {
 		return ""
@@ -66,7 +60,7 @@ func (v *View) stragglers(tolerated Tolerance) string {
 		names = append(names, fmt.Sprintf("%d of --members that nobody has heard from", unknown))
 	}
 	rest := fmt.Sprintf("%d of %d peers are not done: %s", len(peers)+unknown, v.Size+unknown, strings.Join(names, ", "))
-	if i := slices.IndexFunc(peers, func(p Peer) bool { return p.State == Rejected || p.State == Pinned }); i >= 0 {
+	if i := slices.IndexFunc(peers, func(p Peer) bool { return p.State == Rejected || p.State == Pinned || p.State == Behind }); i >= 0 {
 		rest += fmt.Sprintf("; %s is %s: %s", peers[i].Name, peers[i].State, peers[i].Note)
 	}
 	if unlisted && v.Agreed && v.Job.Byzantine {
@@ -82,30 +76,35 @@ func (v *View) pastRejections(tolerated Tolerance) *View {
 	past.Peers = slices.Clone(v.Peers)
 	for i := range past.Peers {
 		if p := &past.Peers[i]; p.rejects {
-			p.State = Done
+			p.Standing = current
 			rejections++
 		}
 	}
 	if rejections <= tolerated.of(v.Size+v.unmet()) {
 		return v
 	}
-	past.planChecks()
 	return &past
 }
 
-// Await refreshes the View until nothing is Unfinished, only rejections are, or ctx ends. It returns the last View.
-func (w *Watcher) Await(ctx context.Context, tolerated Tolerance) *View {
-	w.mu.Lock()
-	w.waiting = true
-	w.mu.Unlock()
+// Await refreshes the Views of some datasets, all at once, until at one refresh nothing is Unfinished, only rejections are,
+// or ctx ends. It returns the last Views.
+func Await(ctx context.Context, tolerated Tolerance, watchers ...*Watcher) []*View {
+	for _, w := range watchers {
+		w.mu.Lock()
+		w.checks = map[string]int64{}
+		w.mu.Unlock()
+	}
 	for {
-		v := w.Refresh(ctx)
-		past := v.pastRejections(tolerated)
-		if past.Unfinished(tolerated) == "" {
-			return v
+		views := RefreshAll(ctx, watchers...)
+		if !slices.ContainsFunc(views, func(v *View) bool { return v.pastRejections(tolerated).Unfinished(tolerated) != "" }) {
+			return views
 		}
-		if w.askForChecks(ctx, past); backoff.Sleep(ctx, w.options.Every) != nil {
-			return v
+		var asking sync.WaitGroup
+		for i, w := range watchers {
+			asking.Go(func() { w.askForChecks(ctx, views[i]) })
+		}
+		if asking.Wait(); backoff.Sleep(ctx, watchers[0].options.Every) != nil {
+			return views
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,10 +22,11 @@ import (
 )
 
 const (
-	laneWidth = 512              // questions at once, in each lane
-	prompt    = time.Second      // a peer that takes longer is next asked in the slow lane
-	maxRounds = 8                // of following the names in answers, in one Refresh
-	rateSpan  = 15 * time.Second // a peer's rate is taken over one to two of these
+	laneWidth      = 512              // questions at once, in each lane
+	leastLaneWidth = 16               // of one Watcher among many
+	prompt         = time.Second      // a peer that takes longer is next asked in the slow lane
+	maxRounds      = 8                // of following the names in answers, in one Refresh
+	rateSpan       = 15 * time.Second // a peer's rate is taken over one to two of these
 )
 
 // What zero Options mean.
@@ -44,6 +44,7 @@ type Options struct {
 	Dataset   string         // which of an agent's datasets to ask about, as in mesh.Host
 	Access    *fleet.Access  // needed if there is no member's key
 	Join      []string       // further nodes to ask, as in mesh.Network
+	Watchers  int            // how many are at work in the process, which share its descriptors
 }
 
 // A Watcher keeps the latest report of every peer. It asks only when it is
@@ -65,12 +66,12 @@ type Watcher struct {
 	mu        sync.Mutex
 	roster    *fleet.Roster
 	identity  *fleet.Identity
-	waiting   bool // for the fleet to finish, so no clock may make it forget a silent node
 	peers     []peerRecord
 	asking    []chan struct{}      // for each peer, nil or closed by its answer
 	followers map[string]*follower // by address
-	dropped   time.Time            // when a follower that a member named last found no room there
-	checkers  map[string]time.Time // when each agent, by name, agreed to check the vault
+	roll      roll
+	// checks has the number of the check that each agent has agreed to, by its name. It is nil unless a wait has begun.
+	checks map[string]int64
 }
 
 // A peerRecord is what a Watcher knows of one peer.
@@ -83,13 +84,17 @@ type peerRecord struct {
 	older, old *Report
 
 	name, address string // of a node that is not on the roster, once it has answered
+	issuer        uint64 // likewise
 	answered      time.Time
 	listed        time.Time // when it was last asked for its directory
-	unlisted      int       // how many followers of that directory have not been heard of
 	inList        int       // how many its last answer had
-	gone          bool      // its port has refused the latest question, or the operator has shut it out
-	own           bool      // it has the key or the name by which the Watcher asks
-	checking      bool      // it agreed to check the vault before the latest question
+	roll          heldRoll
+	denied        bool // the operator has shut it out
+
+	// These are set for one View.
+	left      bool   // it has said goodbye
+	unchecked bool   // it is an agent that owes the wait a check of the vault
+	doubt     string // what it says of other nodes that cannot be confirmed
 }
 
 // NewWatcher returns a Watcher that introduces itself with a key on the roster, or else by o.Access. It must be closed.
@@ -104,9 +109,9 @@ func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watch
 		return nil, err
 	}
 	o.Every, o.Timeout = cmp.Or(o.Every, DefaultEvery), cmp.Or(o.Timeout, DefaultTimeout)
+	lane := func() chan struct{} { return make(chan struct{}, max(laneWidth/max(o.Watchers, 1), leastLaneWidth)) }
 	w := &Watcher{options: o, key: key, roster: roster, identity: identity, network: network, dialer: dialer, followers: map[string]*follower{},
-		checkers: map[string]time.Time{}, hearsay: make(chan struct{}, laneWidth),
-		fast: make(chan struct{}, laneWidth), slow: make(chan struct{}, laneWidth), open: make(chan struct{}, laneWidth),
+		roll: roll{map[string]peerRecord{}, map[string]time.Time{}}, hearsay: lane(), fast: lane(), slow: lane(), open: lane(),
 		peers: make([]peerRecord, len(roster.Peers)), asking: make([]chan struct{}, len(roster.Peers))}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w, nil
@@ -126,7 +131,7 @@ func (w *Watcher) Refresh(ctx context.Context) *View {
 	joined, _ := w.network.JoinAddresses(ctx) // a name that has no address is then called in vain
 	w.mu.Lock()
 	w.followRoster()
-	w.hearOf(joined, byOperator, mesh.Target{})
+	w.hearOf(joined, byOperator)
 	for _, address := range joined[:min(len(joined), maxMet)] {
 		if f := w.followers[address]; f != nil {
 			f.joined = true
@@ -157,6 +162,17 @@ func (w *Watcher) Refresh(ctx context.Context) *View {
 	return w.view()
 }
 
+// RefreshAll is Refresh for the Watchers of several datasets, all at once.
+func RefreshAll(ctx context.Context, watchers ...*Watcher) []*View {
+	views := make([]*View, len(watchers))
+	var all sync.WaitGroup
+	for i, w := range watchers {
+		all.Go(func() { views[i] = w.Refresh(ctx) })
+	}
+	all.Wait()
+	return views
+}
+
 // followRoster moves to the operator's latest roster, if that has other members and still admits the Watcher. The lock is held.
 func (w *Watcher) followRoster() {
 	if w.options.Access == nil {
@@ -175,19 +191,28 @@ func (w *Watcher) followRoster() {
 // view sums up the latest reports.
 func (w *Watcher) view() *View {
 	w.mu.Lock()
-	roster, records, unheard := w.roster, slices.Concat(w.peers, w.followerRecords()), time.Since(w.dropped) < 2*rareEvery
+	roster, records := w.roster, w.records()
 	for i := range records {
 		r, name := &records[i], records[i].name
 		if i < len(roster.Peers) {
 			name = roster.Peers[i].Name
 		}
-		agreed, ok := w.checkers[name]
-		r.checking, unheard = ok && r.asked.After(agreed), unheard || r.unlisted > 0
+		number, agreed := w.checks[name]
+		r.unchecked = w.checks != nil && r.report != nil && r.report.Agent && (!agreed || r.report.Checked < number)
 	}
 	w.mu.Unlock()
 	keepToDataset(w.options.Dataset, records)
 	v := newView(roster, records)
-	v.unheard = unheard
+	// A node that has said goodbye is shown only if it is a get that was done with the fleet's job.
+	var shown []peerRecord
+	for i, r := range records {
+		if !r.left || v.Peers[i].State == Left {
+			shown = append(shown, r)
+		}
+	}
+	if len(shown) < len(records) {
+		v = newView(roster, shown)
+	}
 	return v
 }
 
@@ -224,7 +249,8 @@ func (w *Watcher) askIfDue(answers []chan struct{}, q question, record *peerReco
 			met := w.update(q, &p)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.hearOf(met, q.word, q.to)
+			w.hearOf(met, q.word)
+			w.roll.learn(&p)
 			close(*asking)
 			*record, *asking = p, nil
 		})
@@ -249,16 +275,15 @@ func (w *Watcher) update(q question, p *peerRecord) (met []string) {
 		return err
 	})
 	p.slow = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
-	p.gone = err != nil && (w.network.Refused(err) || mesh.LacksDataset(err) || fleet.IsDenied(err))
+	p.denied = fleet.IsDenied(err)
 	if p.record(report, err); err == nil {
 		w.heard.Add(1)
 		if p.name, p.answered = "", time.Now(); callee.Index == fleet.NoMember {
-			p.name = callee.Name
+			p.name, p.issuer = callee.Name, callee.Issuer
 		}
-		p.own = q.as.IsNamesake(callee) || callee.Index != fleet.NoMember && callee.Index == q.as.Self
 		defer func() { report.Met = nil }() // it would be most of a Watcher's memory
 	}
-	return w.metBy(q, p)
+	return append(w.readRoll(q, p), w.metBy(q, p)...)
 }
 
 // call makes one request, and says who answered it.

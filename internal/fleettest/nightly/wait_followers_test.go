@@ -12,7 +12,6 @@ import (
 	"time"
 
 	. "mete/internal/fleettest"
-	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -101,7 +100,7 @@ func TestWaitForgetsAFollowerBehindNATOnceThatHasExited(t *testing.T) {
 	})
 }
 
-func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
+func TestWaitCountsAFollowerThatWentWithoutAWord(t *testing.T) {
 	Run(t, 1, func(all *Fleet) {
 		f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].Key()}}
 		f.Vault.Put("a", Chunks(10, "monday"))
@@ -112,7 +111,7 @@ func TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord(t *testing.T) {
 		f.Net.Partition(f.nodes.Names(), f.Peers.Names())
 		f.last().Stop()
 		f.Net.Heal()
-		f.succeeds(f.wait("30s"), f.Peers)
+		f.wait("30s").AwaitExit(3)
 	})
 }
 
@@ -136,13 +135,21 @@ func TestWaitTellsWhetherAFollowerBehindNATHasLeftAfterOneFault(t *testing.T) {
 		fault  func(f *waitFleet)
 		status int
 	}{
-		"it is paused":              {func(f *waitFleet) { f.Net.Pause(f.last().Name); time.Sleep(3 * time.Hour) }, 3},
-		"its connections are reset": {func(f *waitFleet) { f.Net.Reset(f.last().Name); time.Sleep(time.Second) }, 3},
+		"it is paused":                                {func(f *waitFleet) { f.Net.Pause(f.last().Name); time.Sleep(3 * time.Hour) }, 3},
+		"its connections are reset":                   {func(f *waitFleet) { f.Net.Reset(f.last().Name); time.Sleep(time.Second) }, 3},
+		"it is paused, and its connections are reset": {func(f *waitFleet) { f.Net.Reset(f.last().Name); f.Net.Pause(f.last().Name) }, 3},
 		"the members restart": {func(f *waitFleet) {
 			f.Net.Pause(f.last().Name)
 			for _, p := range f.Peers {
 				p.Stop()
 			}
+			f.Peers.Agent("--settle", "1s")
+		}, 3},
+		"it exits while all members are down": {func(f *waitFleet) { // so it cannot be told from one that is paused
+			for _, p := range f.Peers {
+				p.Stop()
+			}
+			f.last().Stop()
 			f.Peers.Agent("--settle", "1s")
 		}, 3},
 		"it exits while a member is down": {func(f *waitFleet) {
@@ -167,23 +174,21 @@ func TestWaitTellsWhetherAFollowerBehindNATHasLeftAfterOneFault(t *testing.T) {
 	}
 }
 
-// The follower is either paused or gone, and no member that could have seen which was running.
-func TestWaitForgetsAFollowerBehindNATThatExitsWhileAllItsMembersAreDown(t *testing.T) {
-	Run(t, 1, func(all *Fleet) {
+// Two of the five members may lie, and only one hears the goodbye.
+func TestOneMemberCanPassOnAGoodbye(t *testing.T) {
+	Run(t, 5, func(all *Fleet) {
 		f := &waitFleet{Fleet: all, nodes: all.Followers(1), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].Key()}}
 		f.Vault.Put("a", Chunks(10, "monday"))
 		f.Net.Refuse(f.last().Name)
-		f.Peers.Agent("--settle", "1s")
-		f.nodes.Agent("--settle", "1s")
+		flags := []string{"--settle", "1s", "--faults", "byzantine", "--beta", "0.4"}
+		f.Peers.Agent(flags...)
+		f.nodes.Agent(flags...)
 		f.nodes.AwaitCurrent()
-		f.Peers[0].Stop()
-		f.last().Stop()
-		f.Peers.Agent("--settle", "1s")
-		wait := f.wait("30s")
-		var broken error
-		if wait.Wait() != 0 {
-			broken = fmt.Errorf("status exited with %d, though all that run are done", wait.Wait())
+		for _, p := range f.Peers[1:] {
+			p.Stop()
 		}
-		knownbug.Expect(f, "missed-goodbye-fails-wait", broken)
+		f.last().Stop()
+		f.Peers[1:].Agent(flags...)
+		f.succeeds(f.wait("2m"), f.Peers)
 	})
 }

@@ -1,7 +1,7 @@
 // Draws status.json, which is a View (view.go). Peers wrote some of its text,
 // and peers may lie, so text only ever goes into text nodes and attributes.
 
-const states = ["done", "left", "working", "slow", "waiting", "postponed", "pinned", "astray", "silent", "rejected", "failed", "differs", "convicted", "unasked"];
+const states = ["done", "left", "working", "behind", "slow", "waiting", "postponed", "pinned", "astray", "silent", "rejected", "failed", "differs", "convicted", "unasked"];
 const untroubled = ["done", "left", "working"];
 const maxRows = 200;
 
@@ -99,7 +99,7 @@ function drawFigures() {
   say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);
-  const busy = ["working", "slow", "waiting", "failed"].some((s) => view.states[s]);
+  const busy = ["working", "behind", "slow", "waiting", "failed"].some((s) => view.states[s]);
   say("held", percent(view.part));
   say("held-note", `${count(done)} of ${count(view.size)} peers are done`);
   if (view.last_seconds_left && !view.typical_seconds_left) {
