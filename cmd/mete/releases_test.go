@@ -30,6 +30,25 @@ func TestTheManualsPageOnReleasesWorksAsWritten(t *testing.T) {
 	}
 }
 
+// The backup is copied back with new times, over a repository that has since gained releases and lost its pointer.
+func TestTheManualsRecipesForBackupAndRestoreWorkAsWritten(t *testing.T) {
+	for _, program := range []string{"jq", "rsync"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	r := newReader(t, "/srv/www/ref", "$HOME/www/ref", "/backup/ref", "$HOME/backup/ref")
+	backUp, restore := "("+r.quote("releases.md", "rsync -a")+")", "("+r.quote("releases.md", "od -An")+")"
+	const publish = `publish() { for name; do mkdir -p ref; echo $name >ref/name; mete publish ./ref /srv/www/ref/ --as $name; done; }`
+	const copies = `copies() { url=$1; shift; for name; do mete get $url --release $name --out copy; grep -x $name copy/name; done; }`
+	r.on("alpha", publish, copies, "publish e1 e2 e3", backUp, "publish 2027-01-09", backUp, "copies /backup/ref/ e1 2027-01-09",
+		"publish r2 r3", "for name in e1 e2; do mete release /srv/www/ref/ --forget $name; done",
+		"rm /srv/www/ref/mete-repository.json; cp -r /backup/ref/. /srv/www/ref",
+		"if mete release /srv/www/ref/ --forget e3; then exit 1; fi", restore,
+		"mete release /srv/www/ref/ --forget e3", "copies /srv/www/ref/ 2027-01-09 r2 r3",
+		"mete publish ./ref /backup/ref/ --as next", "mete release /backup/ref/ --forget e1")
+}
+
 func TestStageCopiesARelease(t *testing.T) {
 	f := serveOneFile(t)
 	check(t, os.Mkdir(filepath.Join(f.dir, "ref"), 0o755))

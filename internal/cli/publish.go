@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -51,7 +53,7 @@ The repository remembers --peers and --chunk-size for the next release.`,
 			if err := p.check(cmd, args[0], args[1]); err != nil {
 				return err
 			}
-			return p.change(cmd, args[1], func(ctx context.Context, r *publish.Repository) (report, error) {
+			err := p.change(cmd, args[1], func(ctx context.Context, r *publish.Repository) (report, error) {
 				if p.dryRun {
 					preview, err := r.Preview(ctx, p.Options)
 					return func(w io.Writer) error { return p.showPreview(w, preview) }, err
@@ -59,6 +61,10 @@ The repository remembers --peers and --chunk-size for the next release.`,
 				result, err := r.Publish(ctx, p.Options)
 				return func(w io.Writer) error { return p.showResult(w, result) }, err
 			})
+			if errors.Is(err, publish.ErrHugePieces) {
+				return usageError{err}
+			}
+			return err
 		},
 	}
 	f := cmd.Flags()
@@ -96,6 +102,7 @@ func (p *publishFlags) check(cmd *cobra.Command, dir, rawURL string) (err error)
 	if cmd.Flags().Changed("chunk-size") {
 		p.ChunkSize = p.cut.chunkSize
 	}
+	p.OwnMemoryLimit = os.Getenv("GOMEMLIMIT") != ""
 	return p.cut.check()
 }
 

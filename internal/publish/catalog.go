@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -109,6 +110,29 @@ func (r *Repository) readCatalogs(ctx context.Context, s *state) (objects []obje
 		return nil, err
 	}
 	return distinct(parsed...), nil
+}
+
+// only returns the objects that have any place to keep, each with just those members.
+func only(objects []object, keep func(repo.Place) bool) (kept []object) {
+	for _, o := range objects {
+		if o.members = slices.DeleteFunc(slices.Clone(o.members), func(m member) bool { return !keep(repo.Place{Key: o.key, Offset: m.offset}) }); len(o.members) > 0 {
+			kept = append(kept, o)
+		}
+	}
+	return kept
+}
+
+// addCatalog writes a catalog of some objects, if there are any, and has a state name it before its others.
+func (r *Repository) addCatalog(ctx context.Context, s *state, objects []object) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	catalog := encodeCatalog(objects)
+	key := repo.MetaKey(repo.CatalogKind, s.Epoch, catalog)
+	if !slices.Contains(s.list.Catalogs, key) {
+		s.list.Catalogs = slices.Insert(s.list.Catalogs, 0, key)
+	}
+	return r.writeMeta(ctx, key, catalog)
 }
 
 // distinct joins catalogs. Two have the same object if a publish was run twice.

@@ -32,9 +32,10 @@ type Preview struct {
 
 // Preview reads the folder as Publish does, and writes nothing.
 func (r *Repository) Preview(ctx context.Context, o Options) (Preview, error) {
+	ctx = r.warning(ctx)
 	t, s, err := r.survey(ctx, o)
 	if err == nil {
-		err = r.hash(ctx, t, o, s.list.Cut)
+		err = r.hash(ctx, t, o)
 	}
 	if err == nil {
 		err = t.stoodStill()

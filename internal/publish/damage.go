@@ -15,14 +15,16 @@ import (
 	"mete/internal/disk"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
-	"mete/internal/source/backend"
 )
 
 // shunDamage reads back the objects that have any of a tree's files, and takes what is damaged out of the catalogs.
 // It begins a new epoch in any case, so that what is then uploaded, the seal too, has no key that a damaged object holds.
 // It deletes nothing, since the rest of a damaged bundle may be the only copy of other files.
-func (r *Repository) shunDamage(ctx context.Context, t *tree) error {
+func (r *Repository) shunDamage(ctx context.Context, t *tree, s *state) error {
 	var catalog []object
+	if _, err := r.listChecked(ctx, s); err != nil {
+		return err
+	}
 	for err := errOvertaken; err != nil; {
 		s, failure := r.load(ctx)
 		if failure != nil || s.checkName(t.release) != nil {
@@ -48,32 +50,48 @@ func (r *Repository) shunDamage(ctx context.Context, t *tree) error {
 	for _, o := range catalog {
 		reads.Go(func() error {
 			defer step.Done.Add(o.key.Size())
-			return r.retry(reading, func() error {
-				wrong, err := r.readBack(reading, o)
-				for _, m := range wrong {
-					damaged.Store(repo.Place{Key: o.key, Offset: m.offset}, true)
-				}
-				if len(wrong) > 0 {
-					r.Log.Warn("an object is damaged; this release will not use the damage, but others may need the same repair", "object", o.key, "files", len(wrong))
-				}
-				return err
-			})
+			wrong, err := r.damageOf(reading, o)
+			for _, m := range wrong {
+				damaged.Store(repo.Place{Key: o.key, Offset: m.offset}, true)
+			}
+			return err
 		})
 	}
 	if err := cmp.Or(reads.Wait(), t.stoodStill()); err != nil {
 		return err
 	}
 	_, err := r.change(ctx, func(s *state) error {
-		return r.beginEpoch(ctx, s, func(at repo.Place) bool { _, found := damaged.Load(at); return !found })
+		objects, err := r.readCatalogs(ctx, s)
+		if err != nil {
+			return err
+		}
+		s.beginEpoch()
+		return r.addCatalog(ctx, s, only(objects, func(at repo.Place) bool { _, found := damaged.Load(at); return !found }))
 	})
 	return err
 }
 
-// readBack returns the members of an object that do not have their bytes. A plan passes over an object that is absent, so that has none.
+// damageOf returns the members of an object that it could not read back and find right. It need not know why, since to upload them again is always safe.
+func (r *Repository) damageOf(ctx context.Context, o object) (wrong []member, err error) {
+	err = r.readOrCondemn(ctx, o.key, fewTries, func() (err error) {
+		wrong, err = r.readBack(ctx, o)
+		return err
+	})
+	switch {
+	case errors.Is(err, repo.ErrDamaged):
+		r.Log.Warn("an object cannot be read; this release will not use it, but others may need the same repair", "err", err)
+		return o.members, nil
+	case len(wrong) > 0:
+		r.Log.Warn("an object is missing or damaged; this release will not use the damage, but others may need the same repair", "object", o.key, "files", len(wrong))
+	}
+	return wrong, err
+}
+
+// readBack makes one attempt to read an object, and returns the members that do not have their bytes.
 func (r *Repository) readBack(ctx context.Context, o object) (wrong []member, err error) {
 	body, err := r.Store.Open(ctx, string(o.key))
 	if errors.Is(err, storage.ErrAbsent) {
-		return nil, nil
+		return o.members, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -90,7 +108,7 @@ func (r *Repository) readBack(ctx context.Context, o object) (wrong []member, er
 		case err == io.EOF || err == nil && n < m.size || disk.Damaged(err):
 			return append(wrong, members[i:]...), nil
 		case err != nil:
-			return nil, cmp.Or(ctx.Err(), backend.Mark(err, storage.ErrTransient))
+			return nil, err
 		case digest.Sum(h.Sum(nil)) != m.sum:
 			wrong = append(wrong, m)
 		}

@@ -1,16 +1,16 @@
 package publish
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"mete/internal/disk/memfs"
 	"mete/internal/faketime"
 	"mete/internal/repo/storage"
-	"mete/internal/source/backend"
 	"mete/internal/testsize"
 )
 
@@ -27,6 +27,7 @@ var interruptible = []struct {
 	{"publish new", false, "old base*", "old base new*"},
 	{"forget old", false, "old base*", "base*"},
 	{"point old", false, "old base*", "old* base"},
+	{"repair old", false, "old base*", "old* base"},
 }
 
 // recover requires a command to have had all its effect or none, and then to finish when it is run again.
@@ -80,38 +81,87 @@ func TestKillsAndPowerCutsAtEveryStepInAFolder(t *testing.T) {
 	}
 }
 
-// From some call on, a bucket fails for good, or it fails once. The failed call may have had its effect.
-func TestFailuresAtEveryCallToABucket(t *testing.T) {
+// The disk fails one call, or is full from that call on.
+func TestFailuresAtEveryCallToADisk(t *testing.T) {
 	t.Parallel()
 	for _, c := range interruptible {
-		for _, fault := range []string{"killed", "refused once", "answer lost"} {
+		for _, fault := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
 			t.Run(fmt.Sprint(c.word, " ", c.empty, " ", fault), func(t *testing.T) {
 				t.Parallel()
-				start := newMemory()
-				cast := newCast(t, start, c.empty)
+				start := memfs.New()
+				cast := newCast(t, folderOn(t, start), c.empty)
 				for failAt, reached := int64(1), true; reached; failAt += int64(stride) {
-					cast.store = start.clone()
+					fsys := start.Clone()
 					var calls atomic.Int64
-					var err error
-					faketime.Test(t, func(t *testing.T) {
-						err = cast.commands[c.word](t.Context(), at(hooked{cast.store, func(_ call, do func() error) error {
-							switch n := calls.Add(1); {
-							case n >= failAt && fault == "killed":
-								return errors.New("killed")
-							case n != failAt:
-								return do()
-							case fault == "answer lost":
-								_ = do()
-							}
-							return backend.Mark(errors.New("503"), storage.ErrTransient)
-						}}))
+					fsys.SetHook(func(string, string) error {
+						if calls.Add(1) != failAt {
+							return nil
+						} else if fault == syscall.ENOSPC {
+							fsys.SetLimit(max(fsys.Used(), 1))
+						}
+						return fault
 					})
-					if reached = calls.Load() >= failAt; err != nil && fault != "killed" {
-						t.Fatalf("one failure, at call %d, ended the command: %v", failAt, err)
-					}
+					var err error
+					faketime.Test(t, func(t *testing.T) { err = cast.commands[c.word](t.Context(), at(folderOn(t, fsys))) })
+					reached = calls.Load() >= failAt
+					fsys.SetHook(nil)
+					fsys.SetLimit(0)
+					cast.store = folderOn(t, fsys)
 					cast.recover(c.word, c.before, c.after, err)
 				}
 			})
 		}
+	}
+}
+
+// An earlier mete kept no reserve. The catalogs are far larger than the reserve.
+func TestAFullDiskStopsNoForgetAndNoRollback(t *testing.T) {
+	t.Parallel()
+	start := memfs.New()
+	h, kept := newHistory(t, folderOn(t, start)), many("kept", 2000, 20)
+	h.publish("old", kept.with(files{"big": large("old")}))
+	h.publish("a", kept)
+	h.publish("b", kept.with(files{"b": "b"}))
+	for _, reserved := range []bool{true, false} {
+		for _, free := range []int64{0, 100, 3000, 85_000} {
+			fsys := start.Clone()
+			if h.store = folderOn(t, fsys); !reserved {
+				must(t, h.store.Delete(t.Context(), reserveName))
+			}
+			if fsys.SetLimit(fsys.Used() + free); reserved {
+				must(t, pointing("a")(t.Context(), at(h.store)))
+			}
+			h.forget("old")
+			h.checkWhole()
+			h.checkTidy()
+			if fsys.SetLimit(0); h.publish("c", kept).Uploaded > 0 {
+				t.Errorf("with %d bytes free, the catalog was lost", free)
+			}
+		}
+	}
+}
+
+func TestAKilledPublishLeavesTheRoomToResume(t *testing.T) {
+	t.Parallel()
+	for _, forgets := range []bool{false, true} { // which gives the object another key
+		fsys := memfs.New()
+		cast := newCast(t, folderOn(t, fsys), false)
+		o := cast.options("big", files{"big": noise("big", 3<<20)})
+		fsys.SetLimit(4 << 20)
+		fsys.SetHook(func(op, name string) error {
+			if op == "sync" && strings.Contains(name, "/data/") {
+				fsys.CrashAfter(0)
+			}
+			return nil
+		})
+		if err := publishing(o)(t.Context(), at(cast.store)); err == nil || fsys.Used() < 3<<20 {
+			t.Fatalf("it was not killed with its file written: %v", err)
+		}
+		fsys.SetHook(nil)
+		if fsys.Kill(); forgets {
+			cast.forget("old")
+		}
+		must(t, publishing(o)(t.Context(), at(cast.store)))
+		cast.checkWhole()
 	}
 }

@@ -13,81 +13,135 @@ import (
 	"mete/internal/repo"
 )
 
-// Forget takes a release out of the list, be it finished or not, and deletes every object that no other release uses.
-// It returns the bytes that it freed. For a name that is forgotten already it only deletes, so it finishes what a killed call began.
+// Forget takes a release out of the list, be it finished or not, and deletes every object that no other release uses. It returns the
+// bytes that it freed. To delete needs no name, so it finishes what a killed call began, even if it then reports a name that it does not know.
 func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err error) {
-	known := false // once the name has been seen, its absence is this command's doing or a like one's
-	unlist := func(s *state) error {
-		err := s.unlist(name, known)
-		known = known || err == nil
-		return err
-	}
-	if err := r.rehearse(ctx, unlist); err != nil {
+	ctx = r.warning(ctx)
+	f := &forget{Repository: r, name: name, used: usage{read: map[repo.Key]bool{}, places: places{}}, begun: map[string]bool{}}
+	s, err := r.rehearse(ctx, f.unlist)
+	if err != nil {
 		return 0, err
 	}
-	stored, err := r.listObjects(ctx) // before the new epoch begins, so it has no object of that
+	stored, err := r.listChecked(ctx, s) // before the new epoch begins, so it has no object of that
 	if err != nil {
 		return 0, err
 	}
 	r.Progress.begin("reading the other releases", 0)
-	used := usage{read: map[repo.Key]bool{}, places: places{}}
-	var damage error
-	begun := map[string]bool{} // the epochs of this command's attempts
-	s, err := r.change(ctx, func(s *state) error {
-		if err := unlist(s); err != nil {
-			return err
-		} else if damage = r.addUsage(ctx, s, &used); errors.Is(damage, repo.ErrDamaged) {
-			return nil // the release goes all the same, or two damaged ones could never be forgotten
-		} else if damage != nil {
-			return damage
-		}
-		err := r.beginEpoch(ctx, s, func(at repo.Place) bool {
-			_, found := slices.BinarySearch(used.places[at.Key], at.Offset)
-			return found
-		})
-		begun[s.Epoch] = err == nil
-		return err
-	})
-	if err != nil {
+	if err := withRoom(func() (err error) { s, err = f.newEpoch(ctx); return err }, f.waysToMakeRoom(ctx, stored)...); err != nil {
 		return 0, err
-	} else if !begun[s.Epoch] {
+	} else if f.damage != nil && f.unknown != nil {
+		return 0, f.unknown
+	} else if f.damage != nil {
 		return 0, fmt.Errorf("%q is forgotten, but nothing was deleted, since it is not known what another release uses: %w; "+
-			"publish that release again with --rehash, or forget it, and then run this again", name, cmp.Or(damage, repo.ErrDamaged))
+			"publish that release again with --rehash, or forget it, and then run this again", name, f.damage)
 	}
 	kept := s.metaKeys()
 	var doomed []string
 	for key, o := range stored {
-		if of := repo.Key(o.TempOf); of.Valid() && (has(stored, of) || !kept[of] && used.places[of] == nil) ||
-			repo.Key(key).Valid() && !kept[repo.Key(key)] && used.places[repo.Key(key)] == nil {
+		if of := repo.Key(o.TempOf); of.Valid() && (has(stored, of) || !kept[of] && f.used.places[of] == nil) ||
+			repo.Key(key).Valid() && !kept[repo.Key(key)] && f.used.places[repo.Key(key)] == nil {
 			doomed, freed = append(doomed, key), freed+o.Size
 		}
 	}
-	r.Progress.begin("deleting", 0)
-	if err := r.deleteAll(ctx, doomed); err != nil {
+	err = r.deleteSurely(ctx, doomed)
+	if f.restoreRoom(ctx, s, stored); err != nil && f.unknown == nil {
 		return 0, fmt.Errorf("%q is forgotten, but some of its objects remain; run this again to delete them: %w", name, err)
+	} else if f.unknown != nil && freed > 0 && err == nil {
+		r.Log.Info("deleted objects that no release uses", "bytes", freed)
 	}
-	return freed, nil
+	return freed, f.unknown
 }
 
-// unlist takes a name out of the list. Unless it is known, it must be there, or have been forgotten.
-func (s *state) unlist(name string, known bool) error {
-	l := &s.list
+// A forget is one call of Forget.
+type forget struct {
+	*Repository
+	name    string
+	unknown error // says that the repository has never had the name
+	damage  error // says that an index cannot be read, so that no epoch was begun
+	used    usage
+	begun   map[string]bool // the epochs of its attempts
+	// catalog has the objects of the catalogs that the new epoch replaces. cramped says that the disk has no room for a new one until objects have been deleted.
+	catalog []object
+	cramped bool
+	// replaced has the keys of those catalogs, and written has those of the catalogs that its attempts made.
+	replaced, written []repo.Key
+}
+
+// newEpoch takes the name out of the list, and returns a state that it has read since. Unless there is damage, that has an epoch that it began.
+func (f *forget) newEpoch(ctx context.Context) (s *state, err error) {
+	if err := f.probe(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		if s, err = f.change(ctx, func(s *state) error { return f.edit(ctx, s) }); err != nil || f.damage != nil || f.begun[s.Epoch] {
+			return s, err
+		}
+	}
+}
+
+func (f *forget) edit(ctx context.Context, s *state) error {
+	if err := f.unlist(s); err != nil {
+		return err
+	} else if f.damage = f.addUsage(ctx, s, &f.used); errors.Is(f.damage, repo.ErrDamaged) {
+		return nil // the release goes all the same, or two damaged ones could never be forgotten
+	} else if f.damage != nil {
+		return f.damage
+	}
+	if err := f.holdCatalogs(ctx, s); err != nil {
+		return err
+	}
+	s.beginEpoch()
+	if f.begun[s.Epoch] = true; f.cramped {
+		return nil
+	}
+	err := f.addCatalog(ctx, s, f.inUse())
+	f.written = append(f.written, s.list.Catalogs...)
+	return err
+}
+
+// holdCatalogs reads a state's catalogs, unless it has read those already. They may since have been deleted for room.
+func (f *forget) holdCatalogs(ctx context.Context, s *state) error {
+	if slices.Equal(f.replaced, s.list.Catalogs) {
+		return nil
+	}
+	objects, err := f.readCatalogs(ctx, s)
+	if err == nil {
+		f.catalog, f.replaced = objects, s.list.Catalogs
+	}
+	return err
+}
+
+// inUse returns the catalog of the new epoch.
+func (f *forget) inUse() []object {
+	return only(f.catalog, func(at repo.Place) bool {
+		_, found := slices.BinarySearch(f.used.places[at.Key], at.Offset)
+		return found
+	})
+}
+
+// unlist takes the name out of a state's list, and records it as forgotten.
+func (f *forget) unlist(s *state) error {
+	l, name := &s.list, f.name
 	if s.Current != nil && s.Current.Name == name {
 		return fmt.Errorf("%q is the current release; point the fleet at another first", name)
 	} else if s.Rollout != nil && s.Rollout.Release.Name == name {
 		return fmt.Errorf("%q is being rolled out; end the roll-out first, with 'mete release URL NAME'", name)
 	}
-	listed, err := l.Find(name)
-	if err == nil {
-		if l.Forgotten == nil {
-			l.Forgotten = map[string]string{}
-		}
-		l.Forgotten[name] = listed.Content
-	} else if _, forgotten := l.Forgotten[name]; !forgotten && !known && !slices.ContainsFunc(l.Unfinished, named(name)) {
-		return err
+	var listed repo.Release
+	if listed, f.unknown = l.Find(name); !s.knows(name) {
+		return nil
+	} else if l.Forgotten == nil {
+		l.Forgotten = map[string]string{}
 	}
+	f.unknown, l.Forgotten[name] = nil, cmp.Or(listed.Content, l.Forgotten[name])
 	l.Releases, l.Unfinished = slices.DeleteFunc(l.Releases, named(name)), slices.DeleteFunc(l.Unfinished, named(name))
 	return nil
+}
+
+// knows reports whether a name is listed, unfinished or forgotten.
+func (s *state) knows(name string) bool {
+	_, forgotten := s.list.Forgotten[name]
+	return forgotten || slices.ContainsFunc(s.list.Releases, named(name)) || slices.ContainsFunc(s.list.Unfinished, named(name))
 }
 
 // metaKeys returns the objects in meta/ that a state names.
@@ -137,30 +191,38 @@ func (r *Repository) addUsage(ctx context.Context, s *state, u *usage) error {
 	return reads.Wait()
 }
 
-// beginEpoch gives a state a new epoch, and one catalog that names only the places to keep.
-func (r *Repository) beginEpoch(ctx context.Context, s *state, keep func(repo.Place) bool) error {
-	objects, err := r.readCatalogs(ctx, s)
-	if err != nil {
-		return err
+// beginEpoch gives a state a new epoch, and no catalog.
+func (s *state) beginEpoch() { s.Epoch, s.list.Catalogs = repo.NewEpoch(), nil }
+
+// deleteSurely deletes objects until a listing shows none of them.
+func (r *Repository) deleteSurely(ctx context.Context, keys []string) error {
+	for failures := 0; len(keys) > 0; failures++ {
+		if failures == tries {
+			return fmt.Errorf("the store still lists %s, which it said it had deleted", keys[0])
+		} else if failures > 0 && pause(ctx, failures) != nil {
+			return ctx.Err()
+		}
+		r.Progress.begin("deleting", 0)
+		if err := r.deleteAll(ctx, keys); err != nil {
+			return err
+		}
+		stored, err := r.listObjects(ctx)
+		if err != nil {
+			return err
+		}
+		keys = slices.DeleteFunc(keys, func(key string) bool { _, listed := stored[key]; return !listed })
 	}
-	for i, o := range objects {
-		objects[i].members = slices.DeleteFunc(o.members, func(m member) bool { return !keep(repo.Place{Key: o.key, Offset: m.offset}) })
-	}
-	catalog := encodeCatalog(slices.DeleteFunc(objects, func(o object) bool { return len(o.members) == 0 }))
-	if s.Epoch, s.list.Catalogs = repo.NewEpoch(), nil; len(catalog) == 0 {
-		return nil
-	}
-	s.list.Catalogs = []repo.Key{repo.MetaKey(repo.CatalogKind, s.Epoch, catalog)}
-	return r.writeMeta(ctx, s.list.Catalogs[0], catalog)
+	return nil
 }
 
+// deleteAll goes on past an object that cannot be deleted, such as one that is locked, and returns the first error.
 func (r *Repository) deleteAll(ctx context.Context, keys []string) error {
 	slices.Sort(keys)
-	deletions, working := errgroup.WithContext(ctx)
+	var deletions errgroup.Group
 	deletions.SetLimit(atOnce)
 	for _, key := range keys {
-		if working.Err() == nil {
-			deletions.Go(func() error { return r.retry(working, func() error { return r.Store.Delete(working, key) }) })
+		if ctx.Err() == nil {
+			deletions.Go(func() error { return r.Store.Delete(ctx, key) })
 		}
 	}
 	return cmp.Or(deletions.Wait(), ctx.Err())

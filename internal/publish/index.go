@@ -25,6 +25,8 @@ import (
 
 var escaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`)
 
+var unescaper = strings.NewReplacer(`\\`, `\`, `\t`, "\t", `\n`, "\n")
+
 const noKey = "-"
 
 // encodeIndex takes files whose Objects are their places.
@@ -67,30 +69,45 @@ type places map[repo.Key][]int64
 
 // parseIndex returns the places that an index names.
 func parseIndex(key repo.Key, zipped []byte) (places, error) {
+	found, last := places{}, repo.Key(noKey)
+	return found, scanIndex(key, zipped, func(e indexEntry) {
+		if string(e.key) != string(last) {
+			last = repo.Key(e.key)
+		}
+		if last != noKey {
+			found[last] = append(found[last], e.offset)
+		}
+	})
+}
+
+// An indexEntry has some fields of a line. Its slices hold only until the next, and its path is escaped.
+type indexEntry struct {
+	key, path       []byte
+	seconds, offset int64
+}
+
+func scanIndex(key repo.Key, zipped []byte, visit func(indexEntry)) error {
 	damaged := fmt.Errorf("%w: %s cannot be read", repo.ErrDamaged, key)
 	z, err := gzip.NewReader(bytes.NewReader(zipped))
 	if err != nil {
-		return nil, damaged
+		return damaged
 	}
-	found, lines, last := places{}, bufio.NewScanner(z), repo.Key(noKey)
+	lines := bufio.NewScanner(z)
 	for lines.Scan() {
-		var fields [6][]byte
-		rest, ok := lines.Bytes(), true
+		var fields [7][]byte
+		rest := lines.Bytes()
 		for i := range fields {
-			fields[i], rest, ok = bytes.Cut(rest, []byte{'\t'})
+			fields[i], rest, _ = bytes.Cut(rest, []byte{'\t'})
 		}
-		if string(fields[4]) != string(last) {
-			last = repo.Key(fields[4])
+		seconds, errTime := strconv.ParseInt(string(fields[2]), 10, 64)
+		offset, errOffset := strconv.ParseInt(string(fields[5]), 10, 64)
+		if errTime != nil || errOffset != nil || len(fields[6]) == 0 {
+			return damaged
 		}
-		offset, err := strconv.ParseInt(string(fields[5]), 10, 64)
-		if !ok || err != nil {
-			return nil, damaged
-		} else if last != noKey {
-			found[last] = append(found[last], offset)
-		}
+		visit(indexEntry{fields[4], fields[6], seconds, offset})
 	}
 	if lines.Err() != nil {
-		return nil, damaged
+		return damaged
 	}
-	return found, nil
+	return nil
 }

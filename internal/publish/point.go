@@ -9,6 +9,7 @@ import (
 
 // Point makes a listed release the current one, and ends any roll-out. With a glob it starts a roll-out to the nodes that match instead.
 func (r *Repository) Point(ctx context.Context, name, glob string) (release repo.Release, err error) {
+	ctx = r.warning(ctx)
 	edit := func(s *state) (err error) {
 		release, err = s.list.Find(name)
 		switch {
@@ -23,24 +24,27 @@ func (r *Repository) Point(ctx context.Context, name, glob string) (release repo
 		}
 		return nil
 	}
-	if err := r.rehearse(ctx, edit); err != nil {
+	if _, err := r.rehearse(ctx, edit); err != nil {
 		return release, err
 	}
-	_, err = r.change(ctx, edit)
+	err = withRoom(func() (err error) {
+		if err = r.probe(ctx); err == nil {
+			_, err = r.change(ctx, edit)
+		}
+		return err
+	}, func() { _ = r.Store.Delete(ctx, reserveName) })
 	return release, err
 }
 
-// rehearse tries an edit on a copy of the state, and then tests the store. So a command that is refused writes nothing.
-func (r *Repository) rehearse(ctx context.Context, edit func(*state) error) error {
+// rehearse tries an edit on a copy of the state, and returns that copy. So a command that is refused writes nothing.
+func (r *Repository) rehearse(ctx context.Context, edit func(*state) error) (*state, error) {
 	s, err := r.load(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	} else if s.readOnly != nil {
-		return s.readOnly
-	} else if err := edit(s); err != nil {
-		return err
+		return nil, s.readOnly
 	}
-	return r.probe(ctx)
+	return s, edit(s)
 }
 
 // move sets what the pointer names. The clock lets a repository that is made anew, or restored from a backup, outrank the old one.

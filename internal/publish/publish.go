@@ -15,7 +15,6 @@ import (
 	"mete/internal/doubt"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
-	"mete/internal/seal"
 )
 
 // Options say what to publish.
@@ -29,6 +28,8 @@ type Options struct {
 	Allow  doubt.Set
 	// Peers and ChunkSize are 0 for those of the last release. PieceSize is 0 for one that suits them.
 	Peers, ChunkSize, PieceSize int
+	// OwnMemoryLimit says that the nodes have one, so that no release is refused for the memory that they would need.
+	OwnMemoryLimit bool
 }
 
 // A Result is what a publish did, or would do.
@@ -43,6 +44,7 @@ type Result struct {
 // Publish uploads what the repository lacks of a folder, lists the release, and moves the pointer to it. It makes the repository
 // if the store is empty. If it fails or is killed, no listed release is harmed, and another call uses what this one has uploaded.
 func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
+	ctx = r.warning(ctx)
 	t, s, err := r.survey(ctx, o)
 	if err != nil {
 		return Result{}, err
@@ -50,7 +52,7 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	r.guardFolder(t)
 	if err := r.probe(ctx); err != nil {
 		return Result{}, err
-	} else if err := r.hash(ctx, t, o, s.list.Cut); err != nil {
+	} else if err := r.hash(ctx, t, o); err != nil {
 		return Result{}, err
 	} else if s.version == "" {
 		if err := t.stoodStill(); err != nil {
@@ -59,7 +61,7 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 			return Result{}, err
 		}
 	} else if o.Rehash {
-		if err := r.shunDamage(ctx, t); err != nil {
+		if err := r.shunDamage(ctx, t, s); err != nil {
 			return Result{}, err
 		}
 	}
@@ -70,13 +72,16 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 			t.SaveMemo()
 		}
 	})
-	for {
+	for losses := 0; ; {
 		result, err := r.attempt(ctx, t, o)
 		if errors.Is(err, errChangedFile) {
 			saving.Wait()
 			t.subject.Memo.Discard()
 		}
-		if err != errOvertaken && err != errNewEpoch {
+		if errors.Is(err, errNotStored) && losses < fewTries && pause(ctx, tries/2+losses) == nil {
+			r.Log.Warn("an upload was lost; trying again", "err", err)
+			losses++
+		} else if err != errOvertaken && err != errNewEpoch {
 			return result, err
 		}
 	}
@@ -93,14 +98,18 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 	} else if s.readOnly != nil {
 		return nil, nil, s.readOnly
 	}
-	before := make(chan *seal.Before)
-	go func() { before <- r.readBefore(ctx, s) }()
+	var reading sync.WaitGroup
+	var e earlier
+	var failure error
+	reading.Go(func() { s, e, failure = r.readEarlier(ctx, s, o.Name) })
 	t, err := r.scan(o)
-	if tracking := (seal.Tracking{Before: <-before}); err == nil {
-		t.subject.Tracking = &tracking
+	if reading.Wait(); err != nil || failure != nil {
+		return nil, nil, cmp.Or(err, failure)
 	}
-	if err == nil && !o.Allow.Has(doubt.Unmounted) {
-		err = r.checkDisks(ctx, t, s)
+	if err = t.follow(e, o); err != nil {
+		return nil, nil, err
+	} else if t.cut = t.chooseCut(o, s.list.Cut); !o.OwnMemoryLimit {
+		err = checkLimits(t.subject.Listed, t.cut)
 	}
 	return t, s, err
 }
@@ -147,12 +156,12 @@ func (r *Repository) plan(ctx context.Context, t *tree, s *state, afresh bool) (
 		return nil, err
 	}
 	p = &plan{state: s}
-	if p.stored, err = r.listObjects(ctx); err != nil {
+	if p.stored, err = r.listChecked(ctx, s); err != nil {
 		return nil, err
 	}
 	if listed, err := s.list.Find(t.release.Name); err == nil {
-		if p.listed = &listed; !afresh {
-			if p.whole, err = r.isWhole(ctx, p, listed); err != nil || p.whole {
+		if p.listed = &listed; !afresh && !t.isCutAnew() {
+			if p.whole, err = r.isWhole(ctx, t, p, listed); err != nil || p.whole {
 				return p, err
 			}
 		}
@@ -164,7 +173,10 @@ func (r *Repository) plan(ctx context.Context, t *tree, s *state, afresh bool) (
 	return p, nil
 }
 
-func (r *Repository) isWhole(ctx context.Context, p *plan, release repo.Release) (bool, error) {
+func (r *Repository) isWhole(ctx context.Context, t *tree, p *plan, release repo.Release) (bool, error) {
+	if e := t.earlier; e.damage != nil && e.Seal == release.Seal && has(p.stored, release.Seal) {
+		return false, fmt.Errorf("%w; to repair that, add --rehash", e.damage)
+	}
 	used, err := r.readIndex(ctx, p.state, release)
 	if errors.Is(err, repo.ErrDamaged) && has(p.stored, release.Index) { // the repair may need its key
 		return false, fmt.Errorf("%w; to repair that, add --rehash", err)
@@ -203,18 +215,55 @@ func (r *Repository) attempt(ctx context.Context, t *tree, o Options) (Result, e
 	if err = cmp.Or(t.stoodStill(), err); err != nil {
 		return Result{}, err
 	}
+	var lacking error
+	if entered != nil {
+		if p.stored, err = r.listObjects(ctx); err != nil {
+			return Result{}, err
+		}
+		lacking = p.checkStored(*entered)
+	}
 	r.Progress.begin("finishing", 0)
 	result := Result{Uploaded: p.size() - t.copied.Load()}
 	s, err = r.change(ctx, func(s *state) (err error) {
-		result.Release, err = r.finish(s, t, p, entered, o.NoSwitch)
+		if lacking != nil && s.guards(entered) {
+			return lacking
+		}
+		result.Release, err = r.finish(s, t, p, entered, o)
+		result.Current = s.Current != nil && s.Current.Name == o.Name
 		return err
 	})
-	if err != nil {
+	if err == errSealNotListed || err == nil && s.guards(entered) && !slices.ContainsFunc(s.list.Releases, sameObjects(*entered)) {
+		return Result{}, errOvertaken
+	} else if err != nil {
 		return Result{}, err
 	}
-	result.Current = s.Current != nil && s.Current.Name == o.Name
-	r.deleteAll(ctx, p.spentTemps()) // or else a forget does
+	r.deleteLeftovers(ctx, p.stored, func(of repo.Key) bool { return has(p.stored, of) })
+	_ = r.deleteAll(ctx, s.spentLists(p.stored, p.number())) // or else a forget does
 	return result, nil
+}
+
+// guards reports whether a state has a release, which may be nil, as unfinished.
+func (s *state) guards(entered *repo.Release) bool {
+	return entered != nil && slices.ContainsFunc(s.list.Unfinished, sameObjects(*entered))
+}
+
+// writes returns the keys of the objects that a plan makes for a release.
+func (p *plan) writes(release repo.Release) []repo.Key {
+	keys := []repo.Key{release.Seal, release.Index}
+	for _, o := range p.fresh {
+		keys = append(keys, o.key)
+	}
+	return keys
+}
+
+// checkStored returns errNotStored unless the plan's latest listing has all that it wrote for a release.
+func (p *plan) checkStored(release repo.Release) error {
+	for _, key := range p.writes(release) {
+		if !has(p.stored, key) {
+			return fmt.Errorf("%s: %w", key, errNotStored)
+		}
+	}
+	return nil
 }
 
 // enterAndUpload enters the release as unfinished, which keeps any forget from its objects, and then uploads those that are new.
@@ -235,7 +284,16 @@ func (r *Repository) enterAndUpload(ctx context.Context, t *tree, p *plan) (*rep
 	release, catalogKey := t.release, repo.MetaKey(repo.CatalogKind, p.Epoch, catalog)
 	release.Seal, release.Index = repo.MetaKey(repo.SealKind, p.Epoch, sealed.Bytes()), repo.MetaKey(repo.IndexKind, p.Epoch, index)
 	release.Time = r.Now().UTC().Truncate(time.Second)
-	if err := p.checkKeysAreFree(release.Seal, release.Index, catalogKey); err != nil {
+	keys, contents := append(p.writes(release), catalogKey), map[string]bool{}
+	if err := p.checkKeysAreFree(keys); err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		contents[key.Hash()] = true
+	}
+	// What a killed command has half written may take the room that is needed now. Another that is still writing it only starts again.
+	r.deleteLeftovers(ctx, p.stored, func(of repo.Key) bool { return contents[of.Hash()] || has(p.stored, of) })
+	if err := r.keepReserve(ctx, p.state, p.stored); err != nil {
 		return nil, err
 	} else if err := r.writeMeta(ctx, release.Index, index); err != nil {
 		return nil, err
@@ -276,10 +334,7 @@ func named(name string) func(repo.Release) bool {
 }
 
 // checkKeysAreFree refuses to count on an object that has the wrong size. It could not be replaced, as no object is ever overwritten.
-func (p *plan) checkKeysAreFree(keys ...repo.Key) error {
-	for _, o := range p.fresh {
-		keys = append(keys, o.key)
-	}
+func (p *plan) checkKeysAreFree(keys []repo.Key) error {
 	for _, key := range keys {
 		if o, listed := p.stored[string(key)]; listed && !has(p.stored, key) {
 			return fmt.Errorf("%w: %s has %d bytes, and not the %d in its name; to repair that, add --rehash", repo.ErrDamaged, key, o.Size, key.Size())
@@ -288,13 +343,16 @@ func (p *plan) checkKeysAreFree(keys ...repo.Key) error {
 	return nil
 }
 
+// errSealNotListed means that another command has ended this one's repair of a release, and may have repaired less.
+var errSealNotListed = errors.New("another command has repaired the release meanwhile")
+
 // finish lists the release that was entered and uploaded, or with none finds the one that was listed, and moves the pointer.
-func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, noSwitch bool) (repo.Release, error) {
+func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, o Options) (repo.Release, error) {
 	l, name := &s.list, t.release.Name
 	if err := s.checkName(t.release); err != nil {
 		return repo.Release{}, err
 	}
-	guarded := entered != nil && slices.ContainsFunc(l.Unfinished, sameObjects(*entered))
+	guarded := s.guards(entered)
 	at := slices.IndexFunc(l.Releases, named(name))
 	switch {
 	case at < 0 && entered == nil:
@@ -303,7 +361,10 @@ func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, n
 		return repo.Release{}, fmt.Errorf("%q was forgotten while it was being published; run this again to publish it", name)
 	case at < 0:
 		at, l.Releases = len(l.Releases), append(l.Releases, *entered)
+		l.Cut, l.Mounts = t.cut, t.subject.Mounts
 		delete(l.Forgotten, name)
+	case !guarded && entered != nil && p.listed != nil && !sameObjects(*entered)(l.Releases[at]):
+		return repo.Release{}, errSealNotListed
 	case guarded && p.listed != nil: // the listed release may have lost some objects
 		l.Releases[at].Seal, l.Releases[at].Index = entered.Seal, entered.Index
 		for _, pointed := range s.Named() {
@@ -313,28 +374,14 @@ func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, n
 			}
 		}
 	}
-	if entered != nil {
-		l.Cut, l.Mounts = t.cut, t.subject.Mounts
+	if at == len(l.Releases)-1 && o.givesCut() {
+		l.Cut = t.cut
 	}
 	if guarded { // so the name is settled, and other uploads of it are of no use
 		l.Unfinished = slices.DeleteFunc(l.Unfinished, named(name))
 	}
-	if !noSwitch {
+	if !o.NoSwitch {
 		r.move(s, &l.Releases[at], nil)
 	}
 	return l.Releases[at], nil
-}
-
-// spentTemps returns what killed commands left of the objects that now exist.
-func (p *plan) spentTemps() (keys []string) {
-	made := map[string]bool{}
-	for _, o := range p.fresh {
-		made[string(o.key)] = true
-	}
-	for key, o := range p.stored {
-		if of := repo.Key(o.TempOf); of.Valid() && (made[o.TempOf] || has(p.stored, of)) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
 }

@@ -167,6 +167,7 @@ func TestANameIsNeverGivenToOtherContent(t *testing.T) {
 			o, before := h.options("a", files{"d/a": "a"}), store.clone()
 			must(t, c.edit(o.Dir))
 			result, err := at(store).Publish(t.Context(), o)
+			before.objects[probeName] = store.objects[probeName]
 			if (err == nil) != c.same || c.same != result.Current || !c.same && !maps.EqualFunc(before.objects, store.objects, bytes.Equal) {
 				t.Errorf("after a change of %s, with the name forgotten %t: %v", what, forgotten, err)
 			}

@@ -52,6 +52,9 @@ func newCast(t *testing.T, store storage.Store, empty bool) cast {
 	for word, f := range map[string]files{"old": old, "new": old.with(files{"n": "new"}), "twin": old.with(files{"n": "new"}), "rival": {"r": "rival"}} {
 		c.commands["publish "+word], c.contents["publish "+word] = publishing(c.options(strings.Replace(word, "rival", "new", 1), f)), f
 	}
+	repair := c.options("old", old)
+	repair.Rehash = true
+	c.commands["repair old"] = publishing(repair)
 	c.known["new"] = c.contents["publish new"]
 	for _, name := range []string{"old", "base", "new"} {
 		c.commands["forget "+name], c.commands["point "+name] = forgetting(name), pointing(name)
@@ -182,6 +185,8 @@ func TestManyCommandsAtOnceHarmNoListedRelease(t *testing.T) {
 type gatedFS struct {
 	disk.FS
 	gate func(call)
+	// fuse has a rename whose source is gone delete its target, as libfuse does when that is open.
+	fuse bool
 }
 
 func (g gatedFS) OpenFile(name string, flag int) (disk.File, error) {
@@ -205,7 +210,11 @@ func (g gatedFS) Link(from, to string) error {
 
 func (g gatedFS) Rename(from, to string) error {
 	g.gate(call{"rename", from, to})
-	return g.FS.Rename(from, to)
+	err := g.FS.Rename(from, to)
+	if g.fuse && disk.Missing(err) {
+		_ = g.FS.Remove(to)
+	}
+	return err
 }
 
 func (g gatedFS) Remove(name string) error {
@@ -214,18 +223,19 @@ func (g gatedFS) Remove(name string) error {
 }
 
 // swapTrial has each writer add its letter to one object of a folder, so many times. No letter may be lost, and none may appear whose Swap failed.
-func swapTrial(t *testing.T, writers, times int) trial {
+func swapTrial(t *testing.T, writers, times int, fuse bool) trial {
 	fsys, ctx := memfs.New(), t.Context()
 	open := func(fsys disk.FS) *storage.Folder {
 		folder, err := storage.NewFolder(fsys, "/repo")
 		must(t, err)
+		folder.FUSE = fuse
 		return folder
 	}
 	must(t, open(fsys).Swap(ctx, "pointer", "", []byte("-")))
 	tr, written := trial{after: func(call) {}}, make([]int, writers)
 	for i := range writers {
 		tr.processes = append(tr.processes, func(gate func(call)) error {
-			folder := open(gatedFS{fsys, gate})
+			folder := open(gatedFS{fsys, gate, fuse})
 			for try := range times {
 				data, version, err := folder.Read(ctx, "pointer")
 				if err == nil {
@@ -253,8 +263,10 @@ func swapTrial(t *testing.T, writers, times int) trial {
 }
 
 func TestAFoldersSwapLosesNoWrite(t *testing.T) {
-	t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 2, 1) }), "orders")
-	someOrders(t, testsize.Pick(200, 5000), func(t *testing.T) trial { return swapTrial(t, 4, 3) })
+	for _, fuse := range []bool{false, true} {
+		t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 2, 1, fuse) }), "orders")
+		someOrders(t, testsize.Pick(200, 5000), func(t *testing.T) trial { return swapTrial(t, 4, 3, fuse) })
+	}
 }
 
 // These are the orders that matter most, and are few enough for every run: one command is paused at some call while the other runs from start to end.

@@ -8,14 +8,18 @@
 //  2. Objects are deleted only by a command that listed them and then began a new epoch, and only if that same write left them
 //     unnamed by any release or catalog. New objects have the new epoch in their keys, so a doomed key is never wanted again.
 //
+// Nothing is listed or deleted on the word of a write's answer, which may be a proxy's. A later read or listing must show the write.
+//
 // The files of the package:
 //
-//	repository.go  reads the state, and changes it
+//	repository.go  reads the state, and changes it; read.go tells a damaged object from a store that fails, and lists.go orders the lists
+//	probe.go       tests the store's conditional writes
 //	publish.go     the steps of a publish; survey.go reads the folder, layout.go places its files, and upload.go writes them
+//	earlier.go     what a publish takes from the last release, or from the one that it repairs
 //	damage.go      reads objects back, for --rehash
 //	changes.go     what a publish would change, for --dry-run
 //	point.go       moves the pointer
-//	forget.go      forgets a release, and deletes what is unused
+//	forget.go      forgets a release, and deletes what is unused; room.go lets that work on a full disk
 //	index.go, catalog.go  two kinds of object that nodes never read
 package publish
 
@@ -28,12 +32,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"slices"
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/disk"
 	"mete/internal/repo"
 	"mete/internal/repo/storage"
+	"mete/internal/source/backend"
 )
 
 // A Repository is the publisher's view of one.
@@ -48,11 +54,8 @@ type Repository struct {
 	Now func() time.Time
 }
 
-// probeName is the object on which a command tests the store's conditions. It stays, so that a publisher needs no right to delete.
-const probeName = "mete-probe"
-
 const (
-	// tries is how often a call is made while it fails in a way that may pass, which takes about a minute. The stores' libraries repeat each request too.
+	// tries is how often a step is taken while a store that answers does not give it effect. An outage is waited out for as long as it lasts.
 	tries                = 10
 	firstPause, maxPause = 20 * time.Millisecond, 15 * time.Second
 	// atOnce is how many objects are read, written or deleted together.
@@ -67,83 +70,54 @@ type state struct {
 	readOnly error  // why this mete must not change it
 }
 
-// retry repeats a call to the store while that fails in a way that may pass.
-func (r *Repository) retry(ctx context.Context, call func() error) error {
-	for failures := 0; ; failures++ {
-		err := call()
-		if !errors.Is(err, storage.ErrTransient) || failures == tries-1 || ctx.Err() != nil {
-			return err
-		}
-		r.Log.Warn("the store failed; trying again", "err", err)
-		if err := pause(ctx, 2*failures); err != nil {
-			return err
-		}
-	}
+// warning has each request that the store repeats under a context logged.
+func (r *Repository) warning(ctx context.Context) context.Context {
+	return backend.WithOnRetry(ctx, func(err error, wait time.Duration) {
+		r.Log.Warn("the store failed; trying again", "err", err, "retry_in", wait.Round(time.Millisecond))
+	})
 }
 
 func pause(ctx context.Context, failures int) error {
 	return backoff.Sleep(ctx, backoff.Jitter(backoff.Doubled(firstPause, maxPause, failures)))
 }
 
-func (r *Repository) read(ctx context.Context, key string) (data []byte, version string, err error) {
-	err = r.retry(ctx, func() (err error) {
-		data, version, err = r.Store.Read(ctx, key)
-		return err
-	})
-	return data, version, err
-}
-
 // errOvertaken means that another command has changed the repository, so that this one must look at it again.
 var errOvertaken = errors.New("another command has changed the repository")
 
-// readMeta returns an object that a state names. If it is gone, the error is errOvertaken or repo.ErrDamaged.
-func (r *Repository) readMeta(ctx context.Context, s *state, key repo.Key) ([]byte, error) {
-	b, _, err := r.read(ctx, string(key))
-	if err == nil {
-		return b, key.Verify(b)
-	} else if !errors.Is(err, storage.ErrAbsent) {
-		return nil, err
-	} else if _, version, err := r.read(ctx, repo.PointerName); err != nil {
-		return nil, err
-	} else if version != s.version {
-		return nil, errOvertaken
+// createObject calls create again while the store says that the upload must start again. A key that is taken is no error, as it stands for these bytes.
+func createObject(ctx context.Context, create func() error) error {
+	for failures := 0; ; failures++ {
+		if err := create(); errors.Is(err, storage.ErrCondition) {
+			return nil
+		} else if !errors.Is(err, storage.ErrStartAgain) || failures == tries-1 {
+			return err
+		} else if err := pause(ctx, failures); err != nil {
+			return err
+		}
 	}
-	return nil, fmt.Errorf("%w: %s is missing", repo.ErrDamaged, key)
 }
 
 // writeMeta writes an object that is in memory.
 func (r *Repository) writeMeta(ctx context.Context, key repo.Key, b []byte) error {
-	err := r.retry(ctx, func() error { return r.Store.Create(ctx, string(key), int64(len(b)), bytes.NewReader(b)) })
-	if errors.Is(err, storage.ErrCondition) { // its key stands for these bytes
-		return nil
-	}
-	return err
+	return createObject(ctx, func() error { return r.Store.Create(ctx, string(key), int64(len(b)), bytes.NewReader(b)) })
 }
 
 // load reads the state. Its error is repo.ErrNoRepository if there is no pointer.
 func (r *Repository) load(ctx context.Context) (*state, error) {
 	for {
-		b, version, err := r.read(ctx, repo.PointerName)
-		if errors.Is(err, storage.ErrAbsent) {
-			return nil, fmt.Errorf("%w, as it has no %s", repo.ErrNoRepository, repo.PointerName)
-		} else if err != nil {
-			return nil, err
+		s, err := r.readPointer(ctx)
+		if err != nil || s.List == "" {
+			return s, err
 		}
-		p, err := repo.ParsePointer(b)
-		if err != nil {
-			return nil, err
-		}
-		s := &state{Pointer: *p, version: version, readOnly: repo.CheckWritable[repo.Pointer](b)}
-		if p.List == "" {
-			return s, nil
-		} else if b, err = r.readMeta(ctx, s, p.List); err == errOvertaken {
+		b, err := r.readMeta(ctx, s, s.List)
+		if err == errOvertaken {
 			continue
 		} else if errors.Is(err, repo.ErrDamaged) {
 			return nil, fmt.Errorf("%w; %s", err, repo.RestoreAdvice)
 		} else if err != nil {
 			return nil, err
 		}
-		list, err := repo.ParseList(p.List, b)
+		list, err := repo.ParseList(s.List, b)
 		if err != nil {
 			return nil, err
 		}
@@ -159,15 +133,13 @@ func (r *Repository) loadOrEmpty(ctx context.Context) (*state, error) {
 		return s, err
 	}
 	var notEmpty error
-	err = r.retry(ctx, func() error {
-		return r.Store.List(ctx, func(o storage.Object) error {
-			if repo.Key(o.Key).Valid() {
-				notEmpty = fmt.Errorf("%w: it has objects, but no %s; %s", repo.ErrDamaged, repo.PointerName, repo.RestoreAdvice)
-			} else if o.Key != probeName && o.TempOf != probeName && o.TempOf != repo.PointerName {
-				notEmpty = fmt.Errorf("the URL is neither empty nor a repository: it has %.200q, and no %s; publish to a new folder or prefix", o.Key, repo.PointerName)
-			}
-			return notEmpty
-		})
+	err = r.Store.List(ctx, func(o storage.Object) error {
+		if repo.Key(o.Key).Valid() {
+			notEmpty = fmt.Errorf("%w: it has objects, but no %s; %s", repo.ErrDamaged, repo.PointerName, repo.RestoreAdvice)
+		} else if of := cmp.Or(o.TempOf, o.Key); o.Key == repo.PointerName || of != probeName && of != reserveName && of != repo.PointerName {
+			notEmpty = fmt.Errorf("the URL is neither empty nor a repository: it has %.200q, and no %s; publish to a new folder or prefix", o.Key, repo.PointerName)
+		}
+		return notEmpty
 	})
 	if notEmpty == nil {
 		return &state{Pointer: repo.Pointer{Format: repo.Format, Epoch: repo.NewEpoch()}}, err
@@ -179,13 +151,7 @@ func (r *Repository) loadOrEmpty(ctx context.Context) (*state, error) {
 
 // create makes the repository of an empty state, unless another publisher has. The pointer comes before any other object.
 func (r *Repository) create(ctx context.Context, s *state) error {
-	err := r.retry(ctx, func() error {
-		s.Write = rand.Text()
-		return r.Store.Swap(ctx, repo.PointerName, "", encode(s.Pointer))
-	})
-	if errors.Is(err, storage.ErrCondition) {
-		return nil
-	}
+	_, _, err := r.commit(ctx, s, nil)
 	return err
 }
 
@@ -197,102 +163,96 @@ func encode(value any) []byte {
 
 // change applies edit to the state, and makes that the repository's by one conditional write. If another command comes first, it
 // calls edit again with the newer state. That state may already show the edit, if the store's answer to an earlier write was lost.
+// It returns the state that it has read since, which may be that of a still later command.
 func (r *Repository) change(ctx context.Context, edit func(*state) error) (*state, error) {
-	attempts := map[string]bool{}
-	var last string // the version that the last attempt was for
-	var failure error
-	for stalls := 0; ; {
-		s, err := r.load(ctx)
-		if err != nil || attempts[s.Write] {
-			return s, err
-		} else if s.readOnly != nil {
+	s, err := r.load(ctx)
+	for done := false; err == nil && !done; {
+		if s.readOnly != nil {
 			return nil, s.readOnly
-		} else if s.version != last {
-			last, stalls = s.version, 0
-		} else if stalls++; stalls == 2*tries {
-			return nil, fmt.Errorf("the store does not take the new %s: %w", repo.PointerName, failure)
-		} else if err := pause(ctx, stalls); err != nil {
+		}
+		oldKey, oldList, number := s.List, encode(s.list), s.number()
+		if err = edit(s); err == errOvertaken {
+			s, err = r.load(ctx)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
-		oldKey, oldList := s.List, encode(s.list)
-		if failure = edit(s); failure == errOvertaken {
-			continue
-		} else if failure != nil {
-			return nil, failure
+		var list []byte
+		if !bytes.Equal(encode(s.list), oldList) {
+			s.list.Number, s.list.Write = number+1, rand.Text()
+			list = encode(s.list)
+			s.List = repo.ListKey(s.list.Number, list)
 		}
-		s.Write = rand.Text()
-		if attempts[s.Write] = true; !bytes.Equal(encode(s.list), oldList) {
-			s.list.Write = s.Write
-			b := encode(s.list)
-			s.List = repo.MetaKey(repo.ListKind, s.Epoch, b)
-			if err := r.writeMeta(ctx, s.List, b); err != nil {
-				return nil, err
+		newKey := s.List
+		if s, done, err = r.commit(ctx, s, list); err == nil && list != nil {
+			for _, key := range []repo.Key{oldKey, newKey} {
+				if s.hasSpent(key) && (done || key == newKey) {
+					_ = r.Store.Delete(ctx, string(key)) // or else the next forget does
+				}
 			}
 		}
-		// After a failure the new list stays, since the write may have happened all the same.
-		if failure = r.Store.Swap(ctx, repo.PointerName, s.version, encode(s.Pointer)); failure == nil {
-			if oldKey != "" && oldKey != s.List { // no later state can name it
-				_ = r.Store.Delete(ctx, string(oldKey)) // or else the next forget does
+	}
+	return s, err
+}
+
+// errNotStored is for a write that the store, or something before it, has acknowledged and that a later request does not show.
+var errNotStored = errors.New("the store does not show what was written to it; check any proxy or cache that stands before it")
+
+// commit writes a state's pointer, and before that its list, unless that is nil. It goes on until it reads another pointer than the state
+// was made from, and returns the state of that. done says that the pointer is its own, or that the store took its own and has had another since.
+func (r *Repository) commit(ctx context.Context, s *state, list []byte) (now *state, done bool, err error) {
+	var writes []string
+	isNew := list != nil
+	for stalls := 0; ; stalls++ {
+		var failure error
+		if list != nil {
+			if failure = r.writeList(ctx, s.List, list); failure == nil {
+				list = nil
 			}
-			return s, nil
-		} else if !errors.Is(failure, storage.ErrCondition) && !errors.Is(failure, storage.ErrTransient) {
-			return nil, failure
+		}
+		if failure == nil {
+			s.Write = rand.Text()
+			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, encode(s.Pointer))
+		}
+		if failure != nil && failure != errNotStored && !errors.Is(failure, storage.ErrCondition) {
+			// The new list stays, since the write may yet happen. On a full disk it cannot, and a forget needs the room.
+			if isNew && disk.Full(failure) {
+				if now, err := r.readPointer(ctx); err == nil && now.List != s.List {
+					_ = r.Store.Delete(ctx, string(s.List))
+				}
+			}
+			return nil, false, failure
+		}
+		if now, err = r.load(ctx); err == nil && now.version != s.version {
+			return now, failure == nil || slices.Contains(writes, now.Write), nil
+		} else if err != nil && (s.version != "" || !errors.Is(err, repo.ErrNoRepository)) {
+			return nil, false, err
+		} else if stalls == 2*tries {
+			return nil, false, fmt.Errorf("the store does not take the new %s: %w", repo.PointerName, cmp.Or(failure, errNotStored))
+		} else if err := pause(ctx, stalls); err != nil {
+			return nil, false, err
 		}
 	}
 }
 
-// ErrNoConditions refuses a store on which two commands at once could lose a release.
-var ErrNoConditions = errors.New("the store ignores the conditions on a write, so two commands at once could damage the repository; " +
-	"nothing was changed. Upgrade the store, or publish to a folder and serve that")
-
-// probe proves that the store refuses both kinds of false condition.
-func (r *Repository) probe(ctx context.Context) error {
-	swap := func(version string) error {
-		return r.retry(ctx, func() error {
-			return r.Store.Swap(ctx, probeName, version, []byte("mete tests the store's conditional writes on this object. "+rand.Text()+"\n"))
-		})
-	}
-	_, version, err := r.read(ctx, probeName)
-	made := errors.Is(err, storage.ErrAbsent)
-	if made {
-		if err = swap(""); err == nil || errors.Is(err, storage.ErrCondition) {
-			_, version, err = r.read(ctx, probeName)
-		}
-	}
-	if err != nil {
+// writeList reads a list back, since a pointer that led to none would shut every command out. Its error may be errNotStored.
+func (r *Repository) writeList(ctx context.Context, key repo.Key, list []byte) error {
+	if err := r.writeMeta(ctx, key, list); err != nil {
 		return err
 	}
-	for _, wrong := range []string{"", falsify(version)} {
-		if err := swap(wrong); err == nil {
-			if made {
-				_ = r.Store.Delete(ctx, probeName) // it does no harm if it stays
-			}
-			return ErrNoConditions
-		} else if !errors.Is(err, storage.ErrCondition) {
-			return fmt.Errorf("testing the store's conditional writes: %w", err)
-		}
+	stored, _, err := r.Store.Read(ctx, string(key))
+	if errors.Is(err, storage.ErrAbsent) || err == nil && !bytes.Equal(stored, list) {
+		return errNotStored
 	}
-	return nil
-}
-
-// falsify returns another version of the same form, be that a hash or a number.
-func falsify(version string) string {
-	at := strings.LastIndexAny(version, "0123456789")
-	if at < 0 {
-		return "1"
-	}
-	return version[:at] + string(rune(version[at]^1)) + version[at+1:]
+	return err
 }
 
 // listObjects returns all that the store has, by key.
-func (r *Repository) listObjects(ctx context.Context) (objects map[string]storage.Object, err error) {
+func (r *Repository) listObjects(ctx context.Context) (map[string]storage.Object, error) {
 	r.Progress.begin("listing the repository", 0)
-	err = r.retry(ctx, func() error {
-		objects = map[string]storage.Object{}
-		return r.Store.List(ctx, func(o storage.Object) error {
-			objects[o.Key] = o
-			return nil
-		})
+	objects := map[string]storage.Object{}
+	return objects, r.Store.List(ctx, func(o storage.Object) error {
+		objects[o.Key] = o
+		return nil
 	})
-	return objects, err
 }

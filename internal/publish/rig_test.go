@@ -129,7 +129,7 @@ func (h history) read(key string) []byte {
 // checkWhole requires every listed release to have the right bytes, both by its seal and by its index.
 func (h history) checkWhole() {
 	h.Helper()
-	s := h.state()
+	s, read := h.state(), map[string][]byte{}
 	for _, pointed := range s.Named() {
 		if !slices.Contains(s.list.Releases, *pointed) {
 			h.Fatalf("the pointer names %s, which is not listed so", pointed.Name)
@@ -141,7 +141,10 @@ func (h history) checkWhole() {
 			if size == 0 {
 				return ""
 			}
-			return string(h.read(key)[offset:][:size])
+			if read[key] == nil {
+				read[key] = h.read(key)
+			}
+			return string(read[key][offset:][:size])
 		}
 		sealed, err := seal.ParseLast(h.read(string(r.Seal)))
 		must(h, err)
@@ -158,7 +161,7 @@ func (h history) checkWhole() {
 			if field := strings.Split(strings.TrimSuffix(line, "\n"), "\t"); field[0] == "f" {
 				size, _ := strconv.ParseInt(field[3], 10, 64)
 				offset, _ := strconv.ParseInt(field[5], 10, 64)
-				byIndex[field[6]] = cut(field[4], offset, size)
+				byIndex[unescaper.Replace(field[6])] = cut(field[4], offset, size)
 			}
 		}
 		if want := h.known[r.Name]; !maps.Equal(bySeal, want) || !maps.Equal(byIndex, want) {
@@ -180,7 +183,7 @@ func (h history) checkTidy() {
 	s, used := h.state(), usage{read: map[repo.Key]bool{}, places: places{}}
 	must(h, at(h.store).addUsage(h.Context(), s, &used))
 	for key, o := range h.objects() {
-		if key != repo.PointerName && key != probeName && o.TempOf != probeName && !s.metaKeys()[repo.Key(key)] && used.places[repo.Key(key)] == nil {
+		if key != repo.PointerName && key != probeName && key != reserveName && o.TempOf != probeName && !s.metaKeys()[repo.Key(key)] && used.places[repo.Key(key)] == nil {
 			h.Fatalf("%s is left, and nothing uses it", key)
 		}
 	}
@@ -273,6 +276,14 @@ func (h hooked) Read(ctx context.Context, key string) (data []byte, version stri
 		return err
 	})
 	return data, version, err
+}
+
+func (h hooked) Open(ctx context.Context, key string) (body io.ReadCloser, err error) {
+	err = h.around(call{op: "read", key: key}, func() (err error) {
+		body, err = h.Store.Open(ctx, key)
+		return err
+	})
+	return body, err
 }
 
 func (h hooked) Create(ctx context.Context, key string, size int64, body io.Reader) error {

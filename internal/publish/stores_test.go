@@ -104,7 +104,7 @@ func startS3(t *testing.T, program string, args func(address string) []string) s
 			conn.Close()
 			c, err := s3source.Connect(t.Context(), "vault/", o)
 			must(t, err)
-			if _, err := c.Client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &c.Bucket}); err == nil {
+			if _, err := s3source.Call(t.Context(), c, (*s3.Client).CreateBucket, func() *s3.CreateBucketInput { return &s3.CreateBucketInput{Bucket: &c.Bucket} }); err == nil {
 				return site{prefixesOf("s3://vault"), o}
 			}
 		}
@@ -220,7 +220,7 @@ func testWritersAtOnce(p place) {
 				}
 				if err == nil {
 					done++
-				} else if !errors.Is(err, storage.ErrCondition) && !errors.Is(err, storage.ErrTransient) {
+				} else if !errors.Is(err, storage.ErrCondition) {
 					p.Error(err)
 					return
 				}

@@ -1,9 +1,7 @@
 package publish
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,20 +14,18 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
-	"mete/internal/doubt"
 	"mete/internal/repo"
 	"mete/internal/seal"
 	sourcefolder "mete/internal/source/folder"
 )
-
-// defaultPeers is the size of the fleet that a new repository cuts its pieces for.
-const defaultPeers = 1000
 
 // A tree is the publisher's folder, as it was when it was read.
 type tree struct {
 	folder  *seal.Folder
 	subject seal.Subject
 	cut     repo.Cut
+	// earlier is the release that this one follows, or the listed one of the same name.
+	earlier earlier
 	// release lacks its time and its objects.
 	release repo.Release
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
@@ -57,8 +53,11 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	if unread := slices.Sorted(maps.Keys(folder.Unread)); len(unread) > 0 {
 		return nil, fmt.Errorf("%q lies behind a link and cannot be read, so the release would lack it: %w", unread[0], folder.Unread[unread[0]])
 	}
+	var tally dataset.Tally
 	for _, f := range t.subject.Listed {
-		if f.Mode.IsRegular() {
+		if err := tally.Count(len(f.Name)); err != nil {
+			return nil, fmt.Errorf("nodes could not read this release's list of files: %w", err)
+		} else if f.Mode.IsRegular() {
 			t.release.Files, t.release.Bytes = t.release.Files+1, t.release.Bytes+f.Size
 		}
 	}
@@ -77,35 +76,6 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	return t, nil
 }
 
-// checkDisks refuses a tree that lacks files of the last release because their disk is away. Every node would delete them.
-func (r *Repository) checkDisks(ctx context.Context, t *tree, s *state) error {
-	releases := s.list.Releases
-	if len(releases) == 0 || len(t.folder.Dead) == 0 && slices.Equal(s.list.Mounts, t.subject.Mounts) {
-		return nil
-	}
-	last, err := r.readSeal(ctx, s, releases[len(releases)-1])
-	if err == errOvertaken || errors.Is(err, repo.ErrDamaged) { // nothing says what that release had
-		return nil
-	} else if err != nil {
-		return err
-	} else if i := slices.IndexFunc(t.folder.Dead, last.Followed); i >= 0 {
-		return doubt.Unmounted.Refuse(fmt.Errorf("the link %q now leads to nothing, and the last release has what it led to; mount its disk", t.folder.Dead[i]))
-	} else if away := last.Unmounted(t.subject); away != "" {
-		return doubt.Unmounted.Refuse(fmt.Errorf("files are missing below %q, where a file system is no longer mounted, or is now empty; mount it", away))
-	}
-	return nil
-}
-
-// readBefore returns the last release's seal. It is nil if there is none or it cannot be read, and the next release then only lacks a history.
-func (r *Repository) readBefore(ctx context.Context, s *state) (before *seal.Before) {
-	if releases := s.list.Releases; len(releases) > 0 {
-		if sealed, err := r.readMeta(ctx, s, releases[len(releases)-1].Seal); err == nil {
-			before, _ = seal.ParseBefore(sealed)
-		}
-	}
-	return before
-}
-
 func (r *Repository) readSeal(ctx context.Context, s *state, release repo.Release) (*seal.Last, error) {
 	sealed, err := r.readMeta(ctx, s, release.Seal)
 	if err != nil {
@@ -120,15 +90,9 @@ func (r *Repository) warnOf(names []string, warning string) {
 	}
 }
 
-// hash reads every file. The pieces keep their size if they can, so that nodes find them in the release that they have.
-func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut) (err error) {
-	t.cut = repo.Cut{Peers: cmp.Or(o.Peers, last.Peers, defaultPeers), ChunkSize: cmp.Or(o.ChunkSize, last.ChunkSize, dataset.DefaultChunkSize)}
-	chunk := t.cut.ChunkSize
-	pieceChunks := seal.KeptPieceChunks(last.PieceSize, seal.PieceChunksFor(t.subject.Listed, t.cut.Peers, chunk), chunk)
-	if o.PieceSize > 0 {
-		pieceChunks = max(o.PieceSize/chunk, 1)
-	}
-	t.subject.ChunkSize, t.subject.PieceChunks, t.cut.PieceSize = chunk, pieceChunks, pieceChunks*chunk
+// hash reads every file.
+func (r *Repository) hash(ctx context.Context, t *tree, o Options) (err error) {
+	t.subject.ChunkSize, t.subject.PieceChunks = t.cut.ChunkSize, t.cut.PieceSize/t.cut.ChunkSize
 	t.subject.Tracking.Peers = t.cut.Peers
 	step := r.Progress.begin("reading", t.release.Bytes)
 	t.subject.Spared = func(f dataset.File) { step.Done.Add(f.Size) }
@@ -142,6 +106,7 @@ func (r *Repository) hash(ctx context.Context, t *tree, o Options, last repo.Cut
 	if err != nil {
 		return err
 	}
+	t.keepTimes()
 	t.stoodStill = sync.OnceValue(func() error {
 		changed, err := t.folder.Changed()
 		if changed {

@@ -35,7 +35,7 @@ func (r *Repository) upload(ctx context.Context, t *tree, l layout) error {
 		}
 		uploads.Go(func() error {
 			defer memory.Release(room)
-			return r.retry(working, func() error { return r.uploadObject(working, t, l, o, step) })
+			return createObject(working, func() error { return r.uploadObject(working, t, l, o, step) })
 		})
 	}
 	if err := uploads.Wait(); err != nil {

@@ -14,7 +14,8 @@ import (
 // A Key is an object's name below the top of the repository:
 //
 //	data/HH/HASH-EPOCH-SIZE     a file, or a bundle of small ones; HH is the start of HASH
-//	meta/HASH-EPOCH-SIZE.KIND   a seal, an index, a catalog or a list
+//	meta/HASH-EPOCH-SIZE.KIND   a seal, an index or a catalog
+//	meta/HASH-NUMBER-SIZE.releases  a list; see ListKey
 //
 // HASH is the first 20 bytes of a BLAKE3 that stands for the object's content. SIZE is in bytes.
 type Key string
@@ -50,6 +51,31 @@ func DataKey(sum digest.Sum, epoch string, size int64) Key {
 func MetaKey(kind, epoch string, b []byte) Key {
 	sum := digest.SumOf(b)
 	return Key(fmt.Sprintf("meta/%x-%s-%d.%s", sum[:hashBytes], epoch, len(b), kind))
+}
+
+// ListKey returns the key of a list that has these bytes and this List.Number. The number stands in the place
+// of the epoch, which a list does not need, since no two have the same bytes. So a listing shows the order of the lists.
+func ListKey(number int64, b []byte) Key { return MetaKey(ListKind, fmt.Sprintf("%012d", number), b) }
+
+var listKey = regexp.MustCompile(`^meta/[0-9a-f]{40}-(?:0000([0-9]{8})|[0-9a-f]{12})-[0-9]{1,18}\.` + ListKind + `$`)
+
+// ListNumber reports whether the key is a list's, and returns its number. That is 0 for a key that has an epoch instead.
+func (k Key) ListNumber() (number int64, ok bool) {
+	if !strings.HasSuffix(string(k), ListKind) {
+		return 0, false
+	}
+	match := listKey.FindStringSubmatch(string(k))
+	if match == nil {
+		return 0, false
+	}
+	number, _ = strconv.ParseInt(match[1], 10, 64)
+	return number, true
+}
+
+// Hash returns the part of a valid key that stands for the object's content.
+func (k Key) Hash() string {
+	hash, _, _ := strings.Cut(string(k), "-")
+	return hash
 }
 
 // Valid reports whether the key has the form of an object's. mete deletes nothing that has another.

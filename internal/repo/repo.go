@@ -79,19 +79,22 @@ type Pointer struct {
 
 // A List is the part of a repository's state that grows with its history.
 type List struct {
+	// Number is one more than that of the list from which this was made. It is 0 in a list from before lists were numbered.
+	Number int64 `json:"number,omitempty"`
 	// Releases are in the order of their publication. Every object of theirs is in the repository.
 	Releases []Release `json:"releases"`
 	// Unfinished releases are being uploaded, or their publisher was stopped. Nobody reads one, and nobody deletes its objects.
 	Unfinished []Release `json:"unfinished,omitempty"`
-	// Forgotten has the Content that each forgotten name had.
+	// Forgotten has the Content that each forgotten name had. That is empty for a name that was never finished, and so is free.
 	Forgotten map[string]string `json:"forgotten,omitempty"`
 	// Catalogs say which bytes the repository has, and where. Only a publisher reads them.
 	Catalogs []Key `json:"catalogs,omitempty"`
 	// Cut is how the last release was cut up.
 	Cut Cut `json:"cut,omitzero"`
 	// Mounts are the folders of the last release that were mount points on its publisher's machine. Each ends in "/".
+	// They count only if that release's seal, which has them too, cannot be read.
 	Mounts []string `json:"mounts,omitempty"`
-	// Write is that of the pointer which first named this list.
+	// Write is drawn anew for each list, so that no two have one key.
 	Write string `json:"write"`
 }
 

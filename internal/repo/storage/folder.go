@@ -29,6 +29,8 @@ type Folder struct {
 	root string
 	// Private has the top folder made so that only this user can enter it, if it does not exist yet.
 	Private bool
+	// FUSE says that a rename which fails may delete its target, as under libfuse. See swapAlone.
+	FUSE bool
 
 	mu       sync.Mutex
 	unsynced map[string]bool // the folders whose names must be made durable before the next Swap
@@ -112,11 +114,14 @@ func (f *Folder) link(temp, name string) error {
 	case errors.Is(err, fs.ErrExist):
 		return ErrCondition
 	case disk.Missing(err): // another command has cleared it away
-		return backend.Mark(err, ErrTransient)
+		return backend.Mark(err, ErrStartAgain)
 	case errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission):
+		if _, taken, _ := disk.Stat(f.fsys, name); taken { // sshfs has one error for every refused link
+			return ErrCondition
+		}
 		return fmt.Errorf("%w; a repository's folder must be on a file system that has hard links", err)
 	default:
-		return err
+		return disk.Explain(err)
 	}
 }
 
@@ -256,7 +261,7 @@ func (f *Folder) Swap(ctx context.Context, key, version string, data []byte) err
 	}
 	if version == "" {
 		if err := f.Create(ctx, key, int64(len(data)), bytes.NewReader(data)); err != nil {
-			return err
+			return lostRace(err)
 		}
 		return f.syncFolders()
 	}
@@ -265,6 +270,9 @@ func (f *Folder) Swap(ctx context.Context, key, version string, data []byte) err
 	defer f.fsys.Remove(staged(data))
 	if err := f.write(ctx, staged(data), int64(len(data)), bytes.NewReader(data)); err != nil {
 		return err
+	}
+	if f.FUSE {
+		return f.swapAlone(ctx, key, version, staged(data), f.temp(key, series+"0"))
 	}
 	for n := 0; ; n++ {
 		claim := f.temp(key, fmt.Sprint(series, n))

@@ -28,13 +28,19 @@ import (
 //
 // It speaks the JSON API itself, since either of Google's clients would add megabytes to every idle node; see journal/repository.md.
 type googleStore struct {
-	*gcs.Connection
+	connection     *backend.Renewing[*gcs.Connection]
+	bucket, prefix string
 	getter
 }
 
 func openGoogle(location string, o backend.Options) (Store, error) {
-	c, err := gcs.Connect(location, o)
-	return googleStore{c, googleStore{Connection: c}.get}, err
+	c, err := backend.NewRenewing(gcs.CredentialsFile(o), func() (*gcs.Connection, error) { return gcs.Connect(location, o) })
+	if err != nil {
+		return nil, err
+	}
+	s := googleStore{connection: c, bucket: c.Current().Bucket, prefix: c.Current().Key}
+	s.getter = s.get
+	return s, nil
 }
 
 // A googleObject has the fields of the API's resource that a write sets.
@@ -47,28 +53,37 @@ type googleObject struct {
 
 // send makes one request. path follows that of the bucket's objects in an API, and body may be nil.
 func (s googleStore) send(ctx context.Context, method, api, path string, query url.Values, contentType string, body []byte) (*http.Response, error) {
-	address := s.Endpoint.Scheme + "://" + s.Endpoint.Host + api + "/storage/v1/b/" + url.PathEscape(s.Bucket) + "/o" + path + "?" + query.Encode()
-	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	} else if body != nil {
-		req.Header.Set("Content-Type", contentType)
+	resp, err := backend.Ask(s.connection, func(c *gcs.Connection) (*http.Response, error) {
+		address := c.Endpoint.Scheme + "://" + c.Endpoint.Host + api + "/storage/v1/b/" + url.PathEscape(s.bucket) + "/o" + path + "?" + query.Encode()
+		req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		} else if body != nil {
+			req.Header.Set("Content-Type", contentType)
+		}
+		return c.Do(req)
+	})
+	if r, ok := errors.AsType[*backend.Refusal](err); ok && r.Status == http.StatusNotFound {
+		r.Code = googleAbsent
 	}
-	return s.Do(req)
+	return resp, err
 }
 
-func (s googleStore) pathOf(key string) string { return "/" + url.PathEscape(s.Key+key) }
+func (s googleStore) pathOf(key string) string { return "/" + url.PathEscape(s.prefix+key) }
 
-// written requires the answer to a write to describe the object, as a proxy's page would not.
-func written(resp *http.Response, err error) error {
-	var object struct{ Generation string }
-	if err == nil {
-		err = objects.DecodeJSON(resp, &object)
-	}
-	if err == nil && object.Generation == "" {
-		return objects.ErrGarbled
-	}
-	return err
+// post repeats a write as persist does. The answer must describe the object, as a proxy's page would not.
+func (s googleStore) post(ctx context.Context, key, api, path string, query url.Values, contentType string, body []byte) error {
+	return persist(ctx, "writing "+key, func() error {
+		var object struct{ Generation string }
+		resp, err := s.send(ctx, http.MethodPost, api, path, query, contentType, body)
+		if err == nil {
+			err = objects.DecodeJSON(resp, &object)
+		}
+		if err == nil && object.Generation == "" {
+			return objects.ErrGarbled
+		}
+		return err
+	})
 }
 
 func (s googleStore) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
@@ -82,7 +97,12 @@ func (s googleStore) get(ctx context.Context, key string) (io.ReadCloser, string
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (s googleStore) Swap(ctx context.Context, key, version string, data []byte) error {
-	return swapError(key, version, s.put(ctx, key, version, data, swappedType, swappedCaching))
+	err := s.put(ctx, key, version, data, swappedType, swappedCaching)
+	if version != "" && errors.Is(err, errDenied) {
+		return fmt.Errorf("writing %s: %w; Google counts replacing an object as deleting it, so every command that changes a repository "+
+			"needs storage.objects.delete there, as the role Storage Object User has", key, errDenied)
+	}
+	return swapError(version, err)
 }
 
 func ifGeneration(version string) url.Values {
@@ -91,7 +111,7 @@ func ifGeneration(version string) url.Values {
 
 // put writes an object in one request.
 func (s googleStore) put(ctx context.Context, key, version string, data []byte, contentType, caching string) error {
-	described, _ := json.Marshal(googleObject{s.Key + key, contentType, caching, binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))})
+	described, _ := json.Marshal(googleObject{s.prefix + key, contentType, caching, binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))})
 	body := bytes.NewBuffer(make([]byte, 0, len(data)+4096))
 	w := multipart.NewWriter(body) // memory takes every write
 	part, _ := w.CreatePart(textproto.MIMEHeader{"Content-Type": {"application/json"}})
@@ -101,7 +121,7 @@ func (s googleStore) put(ctx context.Context, key, version string, data []byte, 
 	w.Close()
 	query := ifGeneration(version)
 	query.Set("uploadType", "multipart")
-	return written(s.send(ctx, http.MethodPost, "/upload", "", query, "multipart/related; boundary="+w.Boundary(), body.Bytes()))
+	return s.post(ctx, key, "/upload", "", query, "multipart/related; boundary="+w.Boundary(), body.Bytes())
 }
 
 // mostSources is how many objects one request can join.
@@ -111,9 +131,7 @@ const mostSources = 32
 func (s googleStore) Create(ctx context.Context, key string, size int64, body io.Reader) error {
 	_, atOnce := parts(size)
 	if size <= largestWhole {
-		return sendWhole(body, size, func(data []byte) error {
-			return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching))
-		})
+		return sendWhole(body, size, func(data []byte) error { return s.put(ctx, key, "", data, objectType, objectCaching) })
 	}
 	u := googleUpload{googleStore: s, key: key, id: rand.Text(), atOnce: atOnce}
 	defer u.deleteTemps(ctx)
@@ -122,10 +140,10 @@ func (s googleStore) Create(ctx context.Context, key string, size int64, body io
 		sources, err = u.joinGroups(ctx, sources)
 	}
 	if err == nil {
-		err = classify("writing "+key, s.join(ctx, key, binary.BigEndian.AppendUint32(nil, u.crc), sources))
+		err = s.join(ctx, key, binary.BigEndian.AppendUint32(nil, u.crc), sources)
 	}
 	if errors.Is(err, ErrAbsent) { // another command has cleared the parts away
-		return backend.Mark(err, ErrTransient)
+		return backend.Mark(err, ErrStartAgain)
 	}
 	return err
 }
@@ -134,10 +152,10 @@ func (s googleStore) Create(ctx context.Context, key string, size int64, body io
 func (s googleStore) join(ctx context.Context, key string, crc []byte, sources []string) error {
 	var parts []googleObject
 	for _, source := range sources {
-		parts = append(parts, googleObject{Name: s.Key + source})
+		parts = append(parts, googleObject{Name: s.prefix + source})
 	}
-	body, _ := json.Marshal(map[string]any{"destination": googleObject{s.Key + key, objectType, objectCaching, crc}, "sourceObjects": parts})
-	return written(s.send(ctx, http.MethodPost, "", s.pathOf(key)+"/compose", ifGeneration(""), "application/json", body))
+	body, _ := json.Marshal(map[string]any{"destination": googleObject{s.prefix + key, objectType, objectCaching, crc}, "sourceObjects": parts})
+	return s.post(ctx, key, "", s.pathOf(key)+"/compose", ifGeneration(""), "application/json", body)
 }
 
 // A googleUpload is one Create in parts.
@@ -149,13 +167,12 @@ type googleUpload struct {
 	crc     uint32 // of the parts so far
 }
 
-// newTemp names a new temporary object, and returns the function that writes it. That repeats the request, so that one failure does not cost all the parts.
+// newTemp names a new temporary object, and returns the function that writes it.
 func (u *googleUpload) newTemp(ctx context.Context, write func(key string) error) func() error {
 	key := tempKey(u.key, fmt.Sprint(u.id, "-", len(u.temps)))
 	u.temps = append(u.temps, key)
 	return func() error {
-		_, err := backend.Insist(ctx, func() (any, error) { return nil, write(key) })
-		if err = classify("writing "+key, err); !errors.Is(err, ErrCondition) { // or else an answer was lost
+		if err := write(key); !errors.Is(err, ErrCondition) { // or else an answer was lost
 			return err
 		}
 		return nil
@@ -180,7 +197,7 @@ func (u *googleUpload) joinGroups(ctx context.Context, sources []string) (keys [
 	return slices.Clone(u.temps[before:]), writes.Wait()
 }
 
-// deleteTemps leaves whatever it cannot delete to the next command.
+// deleteTemps leaves whatever it cannot delete to a later listing.
 func (u *googleUpload) deleteTemps(ctx context.Context) {
 	var deletions errgroup.Group
 	deletions.SetLimit(16)
@@ -190,28 +207,35 @@ func (u *googleUpload) deleteTemps(ctx context.Context) {
 	_ = deletions.Wait()
 }
 
+// A googlePage is one answer of a listing.
+type googlePage struct {
+	Kind, NextPageToken string
+	Items               []struct {
+		Name string
+		Size int64 `json:",string"`
+	}
+}
+
 func (s googleStore) List(ctx context.Context, visit func(Object) error) error {
-	query := url.Values{"prefix": {s.Key}, "fields": {"kind,nextPageToken,items(name,size)"}}
+	query := url.Values{"prefix": {s.prefix}, "fields": {"kind,nextPageToken,items(name,size)"}}
 	for {
-		var page struct {
-			Kind, NextPageToken string
-			Items               []struct {
-				Name string
-				Size int64 `json:",string"`
+		var page googlePage
+		err := persist(ctx, listing, func() error {
+			page = googlePage{}
+			resp, err := s.send(ctx, http.MethodGet, "", "", query, "", nil)
+			if err == nil {
+				err = objects.DecodeJSON(resp, &page)
 			}
-		}
-		resp, err := s.send(ctx, http.MethodGet, "", "", query, "", nil)
-		if err == nil {
-			err = objects.DecodeJSON(resp, &page)
-		}
-		if err == nil && page.Kind != "storage#objects" { // any other JSON would pass for an empty last page
-			err = objects.ErrGarbled
-		}
-		if err = classify("listing the repository", err); errors.Is(err, ErrAbsent) {
-			return fmt.Errorf("there is no bucket %q; check the URL, or make the bucket first", s.Bucket)
+			if err == nil && page.Kind != "storage#objects" { // any other JSON would pass for an empty last page
+				return objects.ErrGarbled
+			}
+			return err
+		})
+		if errors.Is(err, ErrAbsent) {
+			return fmt.Errorf("there is no bucket %q; check the URL, or make the bucket first", s.bucket)
 		}
 		for i := 0; i < len(page.Items) && err == nil; i++ {
-			err = visitKey(visit, s.Key, page.Items[i].Name, page.Items[i].Size)
+			err = visitKey(visit, s.prefix, page.Items[i].Name, page.Items[i].Size)
 		}
 		if query.Set("pageToken", page.NextPageToken); err != nil || page.NextPageToken == "" {
 			return err
@@ -220,9 +244,11 @@ func (s googleStore) List(ctx context.Context, visit func(Object) error) error {
 }
 
 func (s googleStore) Delete(ctx context.Context, key string) error {
-	resp, err := s.send(ctx, http.MethodDelete, "", s.pathOf(key), nil, "", nil)
-	if err == nil {
-		resp.Body.Close()
-	}
-	return deleteError(key, err)
+	return deleteError(persist(ctx, "deleting "+key, func() error {
+		resp, err := s.send(ctx, http.MethodDelete, "", s.pathOf(key), nil, "", nil)
+		if err == nil {
+			resp.Body.Close()
+		}
+		return err
+	}))
 }

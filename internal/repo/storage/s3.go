@@ -3,21 +3,21 @@ package storage
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
 	"encoding/base64"
-	"fmt"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
 	"io"
-	"net/url"
+	"net/http"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mete/internal/source/backend"
+	"mete/internal/source/objects"
 	s3source "mete/internal/source/s3"
 )
 
@@ -25,156 +25,124 @@ import (
 type s3Store struct {
 	*s3source.Connection
 	getter
+	// wantsBare says whether the store wants no quotes around an ETag in If-Match. It is nil until a write has shown that.
+	wantsBare atomic.Pointer[bool]
+	// noCopies says that copying parts has failed, so that later parts are uploaded.
+	noCopies atomic.Bool
 }
 
 func openS3(ctx context.Context, location string, o backend.Options) (Store, error) {
 	c, err := s3source.Connect(ctx, location, o)
-	return s3Store{c, s3Store{Connection: c}.get}, err
+	s := &s3Store{Connection: c}
+	s.getter = s.get
+	return s, err
 }
 
-func (s s3Store) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
-	object, err := s.Client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key)})
+func (s *s3Store) get(ctx context.Context, key string) (io.ReadCloser, string, error) {
+	object, err := s3source.Call(ctx, s.Connection, (*s3.Client).GetObject, func() *s3.GetObjectInput {
+		return &s3.GetObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key)}
+	})
 	if err != nil {
-		return nil, "", s.Explain(err)
+		return nil, "", err
 	}
 	return object.Body, aws.ToString(object.ETag), nil
 }
 
-// abortPatience is how long a failed or interrupted upload may take to give up its parts, which would otherwise be billed.
-const abortPatience = 3 * time.Second
+// wantNoBody is for a request whose success S3 reports with no body. The SDK would take a proxy's page for that success.
+func wantNoBody(o *s3.Options) { o.HTTPClient = bodiless{o.HTTPClient} }
 
-func (s s3Store) Create(ctx context.Context, key string, size int64, body io.Reader) error {
-	if size <= largestWhole {
-		return sendWhole(body, size, func(data []byte) error {
-			return classify("writing "+key, s.put(ctx, key, "", data, objectType, objectCaching, s.hashOnce))
-		})
+type bodiless struct{ s3.HTTPClient }
+
+func (c bodiless) Do(req *http.Request) (*http.Response, error) {
+	resp, err := c.HTTPClient.Do(req)
+	if err != nil || resp.StatusCode >= http.StatusMultipleChoices {
+		return resp, err
 	}
-	explained := func(err error) error { return classify("writing "+key, s.Explain(err)) }
-	var algorithm types.ChecksumAlgorithm
-	partSize, _ := parts(size)
-	// Some stores copy no part into an upload that has CRCs, so the parts of such an upload have MD5s instead.
-	edited := copiesParts(body, size, partSize)
-	if s.checksums() && edited == nil {
-		algorithm = types.ChecksumAlgorithmCrc32
-	}
-	upload, err := s.Client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key),
-		ChecksumAlgorithm: algorithm, ContentType: new(objectType), CacheControl: new(objectCaching)})
+	defer resp.Body.Close()
+	start, err := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
 	if err != nil {
-		return explained(err)
+		return nil, err
+	} else if len(bytes.TrimSpace(start)) > 0 {
+		return nil, objects.ErrGarbled
 	}
-	sent := make([]types.CompletedPart, 0, (size+partSize-1)/partSize) // so it never moves
-	var cannotCopy atomic.Bool
-	err = sendParts(ctx, body, size, func(ctx context.Context, data []byte) func() error {
-		sent = append(sent, types.CompletedPart{PartNumber: new(int32(len(sent) + 1))})
-		part := &sent[len(sent)-1]
-		return func() error {
-			if edited != nil && !cannotCopy.Load() {
-				if key, from, ok := edited.Origin(int64(*part.PartNumber-1)*partSize, int64(len(data))); ok {
-					if s.copyPart(ctx, upload, part, key, from, data) {
-						edited.Copied(int64(len(data)))
-						return nil
-					}
-					cannotCopy.Store(true)
-				}
-			}
-			in, option := &s3.UploadPartInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
-				PartNumber: part.PartNumber, ChecksumAlgorithm: algorithm, Body: bytes.NewReader(data)}, s.hashOnce
-			if edited != nil {
-				sum := md5.Sum(data)
-				in.ContentMD5, option = new(base64.StdEncoding.EncodeToString(sum[:])), withoutCRC
-			}
-			out, err := s.Client.UploadPart(ctx, in, option)
-			if err == nil {
-				if part.ETag = out.ETag; edited == nil {
-					part.ChecksumCRC32 = out.ChecksumCRC32
-				}
-			}
-			return explained(err)
-		}
-	})
-	if err == nil {
-		_, err = s.Client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId,
-			MultipartUpload: &types.CompletedMultipartUpload{Parts: sent}, IfNoneMatch: new("*")})
-		err = explained(err)
-	}
-	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortPatience)
-		defer cancel()
-		_, _ = s.Client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.Bucket, Key: new(s.Key + key), UploadId: upload.UploadId}) // or else a lifecycle rule does
-	}
-	return err
+	resp.Body = http.NoBody
+	return resp, nil
 }
 
-// copiesParts returns a body that has an origin for some whole part, or else nil.
-func copiesParts(body io.Reader, size, partSize int64) Edited {
-	edited, ok := body.(Edited)
-	for at := int64(0); ok && at < size; at += partSize {
-		if _, _, found := edited.Origin(at, min(partSize, size-at)); found {
-			return edited
-		}
+// crcOf returns a body's CRC for its header, or nil if the store takes none. Left to itself, the SDK would send the body
+// over HTTPS as one chunk with a trailer, and MinIO refuses a chunk of over 16 MiB.
+func (s *s3Store) crcOf(data []byte) *string {
+	if !s.Checksums() {
+		return nil
 	}
-	return nil
-}
-
-// copyPart has the store copy a part from another object, and reports whether the copy's ETag is the MD5 of data.
-// It is not where the store encrypts with the user's keys, and the part is then uploaded as usual, in the copy's place.
-func (s s3Store) copyPart(ctx context.Context, upload *s3.CreateMultipartUploadOutput, part *types.CompletedPart, key string, from int64, data []byte) bool {
-	out, err := s.Client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: part.PartNumber,
-		CopySource: new((&url.URL{Path: s.Bucket + "/" + s.Key + key}).EscapedPath()), CopySourceRange: new(fmt.Sprintf("bytes=%d-%d", from, from+int64(len(data))-1))})
-	if err != nil || out.CopyPartResult == nil || strings.Trim(aws.ToString(out.CopyPartResult.ETag), `"`) != fmt.Sprintf("%x", md5.Sum(data)) {
-		return false
-	}
-	part.ETag = out.CopyPartResult.ETag
-	return true
-}
-
-func withoutCRC(o *s3.Options) {
-	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
-}
-
-// checksums reports whether the client sends a CRC with each write, as it does unless the operator has turned that off for a store that lacks them.
-func (s s3Store) checksums() bool {
-	return s.Client.Options().RequestChecksumCalculation != aws.RequestChecksumCalculationWhenRequired
+	return new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data))))
 }
 
 // hashOnce spares both ends a SHA-256 of a new object's bytes, which the client would add over plain HTTP. The CRC finds accidents, and the pointer, which is signed, leads to the hash of every byte.
-func (s s3Store) hashOnce(o *s3.Options) {
-	if s.checksums() {
+func (s *s3Store) hashOnce(o *s3.Options) {
+	if s.Checksums() {
 		o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	}
 }
 
-func (s s3Store) Swap(ctx context.Context, key, version string, data []byte) error {
-	return swapError(key, version, s.put(ctx, key, version, data, swappedType, swappedCaching))
-}
-
-func (s s3Store) put(ctx context.Context, key, version string, data []byte, contentType, caching string, options ...func(*s3.Options)) error {
-	in := &s3.PutObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key), Body: bytes.NewReader(data), ContentType: &contentType, CacheControl: &caching}
-	if version == "" {
-		in.IfNoneMatch = new("*")
-	} else {
-		in.IfMatch = &version
+func (s *s3Store) Create(ctx context.Context, key string, size int64, body io.Reader) error {
+	if size > largestWhole {
+		return s.createInParts(ctx, key, size, body)
 	}
-	_, err := s.Client.PutObject(ctx, in, options...)
-	return s.Explain(err)
+	return sendWhole(body, size, func(data []byte) error { return s.put(ctx, key, "", data, objectType, objectCaching, s.hashOnce) })
 }
 
-func (s s3Store) List(ctx context.Context, visit func(Object) error) error {
-	for pages := s3.NewListObjectsV2Paginator(s.Client, &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &s.Key}); pages.HasMorePages(); {
-		page, err := pages.NextPage(ctx)
-		if err != nil {
-			return classify("listing the repository", s.Explain(err))
-		}
-		for _, o := range page.Contents {
-			if err := visitKey(visit, s.Key, aws.ToString(o.Key), aws.ToInt64(o.Size)); err != nil {
-				return err
-			}
+// Swap gives the ETag as it was served. Some releases of Ceph match only a bare one, so that is tried if the store refuses
+// a true condition before it has taken any. Whichever form it first takes is kept, so a test of the store covers every later write.
+func (s *s3Store) Swap(ctx context.Context, key, version string, data []byte) error {
+	put := func(etag string) error {
+		return swapError(version, s.put(ctx, key, etag, data, swappedType, swappedCaching))
+	}
+	unquoted := strings.Trim(version, `"`)
+	if wantsBare := s.wantsBare.Load(); wantsBare != nil && *wantsBare {
+		return put(unquoted)
+	} else if wantsBare != nil || unquoted == version {
+		return put(version)
+	}
+	wantsBare, err := false, put(version)
+	if errors.Is(err, ErrCondition) {
+		if _, now, _ := s.Read(ctx, key); now == version {
+			wantsBare, err = true, put(unquoted)
 		}
 	}
-	return nil
+	if err == nil {
+		s.wantsBare.CompareAndSwap(nil, &wantsBare)
+	}
+	return err
 }
 
-func (s s3Store) Delete(ctx context.Context, key string) error {
-	_, err := s.Client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key)})
-	return deleteError(key, s.Explain(err))
+func (s *s3Store) put(ctx context.Context, key, etag string, data []byte, contentType, caching string, options ...func(*s3.Options)) error {
+	crc := s.crcOf(data)
+	input := func() *s3.PutObjectInput {
+		in := &s3.PutObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key), Body: bytes.NewReader(data), ChecksumCRC32: crc, ContentType: &contentType, CacheControl: &caching}
+		if etag == "" {
+			in.IfNoneMatch = new("*")
+		} else {
+			in.IfMatch = &etag
+		}
+		return in
+	}
+	return persist(ctx, "writing "+key, func() error {
+		_, err := s3source.Call(ctx, s.Connection, (*s3.Client).PutObject, input, append(options, wantNoBody)...)
+		return err
+	})
+}
+
+func (s *s3Store) List(ctx context.Context, visit func(Object) error) error {
+	return s.Connection.List(ctx, func(request func() error) error { return persist(ctx, listing, request) },
+		func(key string, size int64) error { return visitKey(visit, "", key, size) })
+}
+
+func (s *s3Store) Delete(ctx context.Context, key string) error {
+	return deleteError(persist(ctx, "deleting "+key, func() error {
+		_, err := s3source.Call(ctx, s.Connection, (*s3.Client).DeleteObject, func() *s3.DeleteObjectInput {
+			return &s3.DeleteObjectInput{Bucket: &s.Bucket, Key: new(s.Key + key)}
+		}, wantNoBody)
+		return err
+	}))
 }

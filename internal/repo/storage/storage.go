@@ -10,12 +10,15 @@ import (
 
 // A Store holds objects below one prefix. It is safe for concurrent use, by many processes on many machines.
 // Keys are relative to the prefix, and have slashes. An object appears whole or not at all.
+// Every call but Open outlasts an outage: it repeats each request as backend.Pause says, and tells the context's backend.OnRetry.
+// A repeated write may meet its own first attempt, so ErrCondition does not show that it had no effect.
 type Store interface {
-	// Read returns an object and its version, or ErrAbsent.
+	// Read returns an object and its version, or ErrAbsent. The version is empty if the answer has none.
 	Read(ctx context.Context, key string) (data []byte, version string, err error)
-	// Open is Read for an object of any size. An error in mid-read is as the system gave it.
+	// Open makes one attempt to read an object of any size, since a store may fail for ever on one that has rotted.
 	Open(ctx context.Context, key string) (io.ReadCloser, error)
 	// Create writes an object of the given size unless the key is taken, which is ErrCondition. If body fails, no object appears.
+	// Its error may be ErrStartAgain.
 	Create(ctx context.Context, key string, size int64, body io.Reader) error
 	// Swap writes a small object if the key still has a version, or with "" if there is no such object. Otherwise it returns ErrCondition.
 	// The key must never have had the same data before. The write is durable on return, and never before the
@@ -51,6 +54,6 @@ var (
 	ErrAbsent = errors.New("there is no such object")
 	// ErrCondition means that a write was refused because its condition did not hold.
 	ErrCondition = errors.New("the object is not as the write expected")
-	// ErrTransient marks an error after which the same call may succeed.
-	ErrTransient = errors.New("the store failed, but may recover")
+	// ErrStartAgain marks the error of a Create that may succeed with a new body, as when another command has cleared its parts away.
+	ErrStartAgain = errors.New("the upload must start again")
 )

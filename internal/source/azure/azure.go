@@ -26,35 +26,36 @@ type store struct{ container *container.Client }
 
 // New takes "CONTAINER/NAME". The name is not percent-encoded.
 func New(location string, o backend.Options) (backend.Backend, error) {
-	name, key, err := split(location)
+	client := objects.NewClient(nil, o)
+	c, name, key, err := open(location, o, client)
 	if err != nil {
 		return nil, err
-	}
-	client, options := objects.NewClient(nil, o), &container.ClientOptions{}
-	options.Transport, options.Retry.MaxRetries = transport{client}, -1 // every attempt must be charged
-	c, err := connect(name, o, client, options)
-	if err != nil {
-		return nil, err
-	}
-	address, _, _ := strings.Cut(c.URL(), "?")
-	var ok bool
-	if client.Endpoint, ok = objects.ParseEndpoint(address); !ok {
-		return nil, errConnection
 	}
 	return &objects.Bucket{Store: store{c}, Client: client, Root: "az://" + name + "/", Key: key, Options: o}, nil
 }
 
-// Connect returns the SDK's own client for "CONTAINER/NAME", with the endpoint and the credentials that New would use.
-// It is for uploads, so it repeats failed requests and gives up on none for being slow. Pass its errors through Explain.
-func Connect(location string, o backend.Options) (c *container.Client, key string, err error) {
-	name, key, err := split(location)
-	if err != nil {
-		return nil, "", err
+// Connect returns the SDK's client for "CONTAINER/NAME" that New would use. It makes one attempt at each request. Pass its errors through Explain.
+func Connect(location string, o backend.Options) (*container.Client, error) {
+	c, _, _, err := open(location, o, objects.NewClient(nil, o))
+	return c, err
+}
+
+// open makes the SDK's client, which sends its requests through client, and gives client its endpoint.
+func open(location string, o backend.Options, client *objects.Client) (c *container.Client, name, key string, err error) {
+	if name, key, err = split(location); err != nil {
+		return nil, "", "", err
 	}
-	client, options := objects.NewClient(nil, o), &container.ClientOptions{}
-	options.Transport = client.ForUploads()
-	c, err = connect(name, o, client, options)
-	return c, key, err
+	options := &container.ClientOptions{}
+	options.Transport, options.Retry.MaxRetries = transport{client}, -1 // every attempt must be charged
+	if c, err = connect(name, o, client, options); err != nil {
+		return nil, "", "", err
+	}
+	address, _, _ := strings.Cut(c.URL(), "?")
+	var ok bool
+	if client.Endpoint, ok = objects.ParseEndpoint(address); !ok {
+		return nil, "", "", errConnection
+	}
+	return c, name, key, nil
 }
 
 func split(location string) (name, key string, err error) {
@@ -169,7 +170,9 @@ func Explain(err error) error {
 	if !ok {
 		return rest.TransportError(err)
 	}
-	answer.RawResponse.Body.Close()
+	if answer.RawResponse.Body.Close(); answer.StatusCode < http.StatusMultipleChoices { // Azure reports that request's success by another status
+		return objects.ErrGarbled
+	}
 	r := backend.Refused(answer.RawResponse)
 	if r.Code = answer.ErrorCode; advice[r.Code] != "" {
 		r.Fatal = fmt.Errorf("%w; %s", backend.ErrDenied, advice[r.Code])

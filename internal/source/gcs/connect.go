@@ -5,11 +5,7 @@ import (
 	"net/url"
 
 	"mete/internal/source/backend"
-	"mete/internal/source/rest"
 )
-
-// statusResumeUpload is how Google asks for the next part of a resumable upload.
-const statusResumeUpload = http.StatusPermanentRedirect
 
 // A Connection sends requests that write to a bucket, with the endpoint and the credentials that New would use.
 type Connection struct {
@@ -28,15 +24,12 @@ func Connect(location string, o backend.Options) (*Connection, error) {
 	return &Connection{Endpoint: s.client.Endpoint, Bucket: s.bucket, Key: s.key, store: s}, nil
 }
 
-// Do makes one attempt at a request, and gives up on none for being slow. It adds a token, and the project that pays.
+// Do makes one attempt at a request. It adds a token, and the project that pays.
 // An answer with an error status becomes a backend.Refusal.
 func (c *Connection) Do(req *http.Request) (*http.Response, error) {
 	if query := req.URL.Query(); c.store.payer != "" {
 		query.Set("userProject", c.store.payer)
 		req.URL.RawQuery = query.Encode()
 	}
-	return c.store.authorized(req, func() (*http.Response, error) {
-		resp, err := c.store.client.ForUploads().Do(req)
-		return resp, rest.TransportError(err)
-	})
+	return c.store.authorized(req, 0, backend.WholeFile)
 }

@@ -174,11 +174,11 @@ func (s *store) get(ctx context.Context, path string, query url.Values, off, n i
 	if query.Has("alt") { // or an object that is stored compressed comes unpacked, and whole
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
-	return s.authorized(req, func() (*http.Response, error) { return s.client.Send(req, off, n) })
+	return s.authorized(req, off, n)
 }
 
-// authorized gives a request a token, and has send send it. It turns an answer with an error status into a backend.Refusal.
-func (s *store) authorized(req *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+// authorized gives a request a token, and sends it as objects.Client.Send does. It turns an answer with an error status into a backend.Refusal.
+func (s *store) authorized(req *http.Request, off, n int64) (*http.Response, error) {
 	supply := s.tokens.current.Load()
 	token, err := s.tokens.get(req.Context(), supply)
 	if err != nil {
@@ -186,12 +186,12 @@ func (s *store) authorized(req *http.Request, send func() (*http.Response, error
 	} else if token != nil {
 		token.SetAuthHeader(req)
 	}
-	resp, err := send()
+	resp, err := s.client.Send(req, off, n)
 	if err != nil {
 		return nil, err
 	}
 	lapsed := token != nil && s.tokens.mayHaveLapsed(supply, token, resp.StatusCode)
-	if resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == statusResumeUpload && req.Method != http.MethodGet {
+	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}
 	r := refusal(resp, token == nil)
@@ -224,6 +224,8 @@ func refusal(resp *http.Response, anonymous bool) *backend.Refusal {
 		advice = "the bucket bills its readers; if you accept that, add --requester-pays"
 	case strings.Contains(message, "customer-supplied"):
 		advice = "the object is encrypted with a customer's own key, which mete cannot send"
+	case strings.Contains(message, "calculated crc32c"): // an upload was damaged on its way
+		r.Code = "BadDigest"
 	case r.Status <= http.StatusBadRequest:
 		advice = "check the names of the bucket and the object"
 	case anonymous:

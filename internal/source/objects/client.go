@@ -48,11 +48,6 @@ func (c *Client) ForTokens() *http.Client {
 	return &http.Client{Transport: c.uncounted, Timeout: rest.FirstPatience, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
-// ForUploads returns a client that gives up on no request for being slow, and counts none.
-func (c *Client) ForUploads() *http.Client {
-	return &http.Client{Transport: c.uncounted, CheckRedirect: rest.CheckRedirect}
-}
-
 // ParseEndpoint reports false for a URL that is not HTTP's, or that may hold a secret. It drops a final slash.
 func ParseEndpoint(endpoint string) (*url.URL, bool) {
 	u, err := url.Parse(strings.TrimSuffix(endpoint, "/"))

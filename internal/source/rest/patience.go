@@ -24,7 +24,7 @@ const grace = time.Second
 
 // A PatientClient gives up on a request only when it has gone silent, and allows the same
 // request twice as long the next time. So no vault is too slow, and no listing too long.
-// A request whose answer is far slower to begin than usual is first made once more, at once.
+// A read whose answer is far slower to begin than usual is first made once more, at once. A write never is.
 // It is not for reads of chunks, whose caller watches them.
 type PatientClient struct {
 	Client     Doer
@@ -34,6 +34,9 @@ type PatientClient struct {
 }
 
 func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
+	if writes(req) {
+		return p.write(req)
+	}
 	NoCache(req.Header) // any request but a read is about which version there is now
 	resp, err := p.send(req, false)
 	if errors.Is(err, backend.ErrStraggler) {
@@ -42,15 +45,22 @@ func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
-// send makes one attempt. repeat says that the first was a straggler.
-func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, error) {
-	name, limit := req.Method+" "+WithoutCacheBuster(req.URL).String(), max(FirstPatience, 3*time.Duration(p.longestGap.Load()))
+// writes reports whether a request may change what the vault holds.
+func writes(req *http.Request) bool {
+	return req.Method != "" && req.Method != http.MethodGet && req.Method != http.MethodHead
+}
+
+// watch gives a request its watchdog, which allows it extra silence. The caller must call end when the request is over.
+func (p *PatientClient) watch(req *http.Request, extra time.Duration) (ctx context.Context, cancel context.CancelCauseFunc, dog *backend.Watchdog, end func()) {
+	// A new upload of the same object is the same request, or a store that is slow to join parts might never be waited for.
+	name := req.Method + " " + without(req.URL, CacheBuster, "uploadId=").String()
+	limit := max(FirstPatience+extra, 3*time.Duration(p.longestGap.Load()))
 	if allowed, ok := p.allowed.Load(name); ok {
 		limit = max(limit, allowed.(time.Duration))
 	}
-	ctx, cancel := context.WithCancelCause(req.Context())
-	dog := backend.Watch(ctx, limit, &p.longestGap, cancel)
-	end := func() {
+	ctx, cancel = context.WithCancelCause(req.Context())
+	dog = backend.Watch(ctx, limit, &p.longestGap, cancel)
+	return ctx, cancel, dog, func() {
 		dog.Stop()
 		if errors.Is(context.Cause(ctx), backend.ErrSilent) {
 			p.allowed.Store(name, 2*limit)
@@ -59,6 +69,41 @@ func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, er
 		}
 		cancel(nil)
 	}
+}
+
+// Sockets and proxies take up to about bufferedBytes at once, and nothing shows those bytes moving on. A write
+// is at first allowed the silence that they need at slowLink, which is in bytes a second.
+const bufferedBytes, slowLink = 8 << 20, 128 << 10
+
+// write makes one attempt. Each byte that is sent counts as a sign of life.
+func (p *PatientClient) write(req *http.Request) (*http.Response, error) {
+	ctx, _, dog, end := p.watch(req, time.Duration(min(max(req.ContentLength, 0), bufferedBytes)/slowLink)*time.Second)
+	heard := func(body io.ReadCloser) io.ReadCloser {
+		if body == nil || body == http.NoBody {
+			return body
+		}
+		return patientBody{dog.Reader(body), body, func() {}}
+	}
+	watched := req.WithContext(ctx)
+	if watched.Body = heard(req.Body); req.GetBody != nil {
+		watched.GetBody = func() (io.ReadCloser, error) {
+			body, err := req.GetBody()
+			return heard(body), err
+		}
+	}
+	resp, err := p.Client.Do(watched)
+	if err != nil {
+		end()
+		return nil, err
+	}
+	dog.Hear()
+	resp.Body = patientBody{dog.Reader(resp.Body), resp.Body, end}
+	return resp, nil
+}
+
+// send makes one attempt at a read. repeat says that the first was a straggler.
+func (p *PatientClient) send(req *http.Request, repeat bool) (*http.Response, error) {
+	ctx, cancel, dog, end := p.watch(req, 0)
 	// A large folder may always be slow to list, so there is one repeat at most. A request with a range may be billed.
 	mayRepeat := !repeat && rangeOf(req) == "" && (req.Body == nil || req.Body == http.NoBody)
 	var decided atomic.Bool // by the answer, or by giving it up
@@ -115,8 +160,13 @@ func Echo(u *url.URL) string {
 }
 
 // WithoutCacheBuster returns u without that parameter.
-func WithoutCacheBuster(u *url.URL) *url.URL {
+func WithoutCacheBuster(u *url.URL) *url.URL { return without(u, CacheBuster) }
+
+// without returns u without the parameters that begin in any of these ways.
+func without(u *url.URL, starts ...string) *url.URL {
 	plain := *u
-	plain.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), func(p string) bool { return strings.HasPrefix(p, CacheBuster) }), "&")
+	plain.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), func(p string) bool {
+		return slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(p, start) })
+	}), "&")
 	return &plain
 }

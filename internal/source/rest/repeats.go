@@ -43,7 +43,9 @@ var ErrRepeated = errors.New("the vault's answer is the same as its answer to an
 type repeatGuard struct {
 	kept   *pool
 	single *http.Transport // makes a connection for each request
-	quotas quotas
+	// writing carries writes, whose answers are all alike, and whose bodies cannot be sent twice. Their callers read back what they wrote.
+	writing *pool
+	quotas  quotas
 	// These have the subjects of requests with no range.
 	asked         subjectSet
 	recurring     subjectSet // each has cost a kept connection by being made again, as a poll is, and goes by single from then on
@@ -51,7 +53,7 @@ type repeatGuard struct {
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
-	g := &repeatGuard{kept: &pool{current: t.Clone()}, single: t.Clone()}
+	g := &repeatGuard{kept: &pool{current: t.Clone()}, single: t.Clone(), writing: &pool{current: t.Clone()}}
 	g.single.DisableKeepAlives = true
 	g.kept.current.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := t.DialContext(ctx, network, address)
@@ -88,7 +90,14 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // send chooses the kind of connection for a request.
 func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
-	if rangeOf(r) == "" {
+	if writes(r) {
+		transport := g.writing.take()
+		resp, err := transport.RoundTrip(r)
+		if err != nil {
+			g.writing.failed(r.Context(), transport)
+		}
+		return resp, err
+	} else if rangeOf(r) == "" {
 		subject := subjectOf(r, dataset.File{}, http.StatusOK)
 		switch confirmsAgain := g.asked.add(subject) && r.Context().Value(confirmationKey{}) != nil; {
 		case confirmsAgain && !g.unfitForLanes.has(subject):
