@@ -65,6 +65,12 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 		return err
 	}
 	subject.SkipsDenied = s.skipDenied || s.followsSkip
+	if s.source != nil && s.folder == nil {
+		mount, err := source.MountOf(ctx, s.source)
+		if subject.Mounted = mount.ID; err != nil {
+			return err
+		}
+	}
 	if err := s.checkMounts(listing, &subject); err != nil {
 		return err
 	}
@@ -213,9 +219,10 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 	}
 	subject.Tracking.Before = subject.Last.Before
 	ofAnotherCopy := subject.Last.Whole && s.folder == nil // which only the vault's sums have tied to the vault's bytes
+	remounted := subject.Mounted != 0 && subject.Mounted != subject.Last.Mounted
 	subject.Last.Unchanged = func(was, is seal.Entry) bool {
 		summed := is.Checksum.Sum() != "" && (!s.skipWeak || is.Checksum.Trusted())
-		return (!ofAnotherCopy || summed) && s.unchanged(was, is)
+		return !remounted && (!ofAnotherCopy || summed) && s.unchanged(was, is)
 	}
 	if s.cut.pieceSize == 0 {
 		subject.PieceChunks = subject.Last.PieceChunks(subject.PieceChunks, subject.ChunkSize)
@@ -229,6 +236,8 @@ func (s *sealer) unchanged(was, is seal.Entry) bool {
 	case s.folder != nil: // a cache may have given the version
 		return s.trustMtime && is.Modified != 0 && was.Modified == is.Modified
 	case !was.Same(is.File):
+		return false
+	case source.AnyVersion(is.File) && (is.Modified == 0 || was.Modified != is.Modified): // every file has that version, so only its mtime can tell
 		return false
 	case is.Written != 0 && was.Modified != 0 && was.Modified/1e9 != is.Modified/1e9: // a gateway may have kept the ETag
 		return false

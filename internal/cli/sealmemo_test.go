@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source/rest"
 	"mete/internal/tripwire"
 )
 
@@ -44,5 +47,23 @@ func TestALaterSealReadsOnlyTheFilesThatWereWrittenTo(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	if afresh, _ := seal(last + ".afresh"); read != 50_000 || !bytes.Equal(spared, afresh) {
 		t.Errorf("it read %d bytes, or the seal differs from one that was made with no memo", read)
+	}
+}
+
+func TestASealKeepsAHashOnlyIfSomethingThatFollowsTheBytesIsEqual(t *testing.T) {
+	for name, c := range map[string]struct {
+		version string
+		was, is int64
+		keeps   bool
+	}{
+		"an ETag":                         {`"7c1e"`, 1, 2, true},
+		"no ETag, and the same mtime":     {rest.AnyETag, 1, 1, true},
+		"no ETag, and another mtime":      {rest.AnyETag, 1, 2, false},
+		"no ETag, and no mtime to go by ": {rest.AnyETag, 0, 0, false},
+	} {
+		f := dataset.File{Name: "a", Size: 5, Version: c.version, Dated: c.version == rest.AnyETag}
+		if s := (sealer{trustMtime: true}); s.unchanged(seal.Entry{File: f, Modified: c.was}, seal.Entry{File: f, Modified: c.is}) != c.keeps {
+			t.Errorf("with %s, the file keeps its hashes: %t", name, !c.keeps)
+		}
 	}
 }

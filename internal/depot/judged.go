@@ -16,7 +16,7 @@ import (
 // Marks are the ways in which all of a job's evidence is weaker than its terms say.
 type Marks struct {
 	Exposed bool // some peer may have read pieces only once, over a path that it distrusts
-	Guessed bool // some peer has taken pieces from another file or version, only because their checksum would show a wrong guess
+	Guessed bool // some peer has taken pieces from another file, version or folder, on the word of their checksum alone
 	Risky   bool // this peer has taken pieces from quorums that rested on the reader orders
 }
 
@@ -36,6 +36,7 @@ func JudgementOf(j *job.Job, p Policy, retractions []facts.Retraction) Judgement
 	if t.Mirror {
 		t.Host = ""
 	}
+	t.Mount.Booted = 0                           // which moves with the clock
 	if t.HashWasWrong = false; !facts.Signs(j) { // a peer with no roster has a new key in each run
 		t.Self.Key = 0
 	}

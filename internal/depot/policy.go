@@ -20,6 +20,8 @@ type Policy struct {
 	Host string
 	// Mirror is the operator's word that other hosts have the same objects.
 	Mirror bool
+	// Mount is as in facts.Terms.
+	Mount dataset.Mount
 	// Reuse names folders of any origin, and Siblings the copies of an agent's other datasets. An import takes from them what a seal or a hash proves.
 	Reuse, Siblings []string
 	// SealEntries, if not nil, is the whole table of the job's seal. Only the direct rule has that from the start.
@@ -50,5 +52,5 @@ const AtEndpoint = facts.AtEndpoint
 
 // Terms returns as much of the policy as bears on a verdict.
 func (p Policy) Terms() facts.Terms {
-	return facts.Terms{Self: p.Self, Host: p.Host, Mirror: p.Mirror, ReadTwice: p.ReadTwice, ReadOnce: p.ReadOnce, SumsWaived: p.SumsWaived, HashWasWrong: p.HashWasWrong}
+	return facts.Terms{Self: p.Self, Host: p.Host, Mirror: p.Mirror, Mount: p.Mount, ReadTwice: p.ReadTwice, ReadOnce: p.ReadOnce, SumsWaived: p.SumsWaived, HashWasWrong: p.HashWasWrong}
 }

@@ -44,7 +44,7 @@ type settle struct {
 
 // Evidence returns what all the evidence of a job has in common.
 func Evidence(j *job.Job, p Policy) facts.Evidence {
-	return facts.Evidence{Job: facts.IDOf(j.ID), Seal: facts.SealOf(j), Origin: facts.Origin{Host: p.Host}}
+	return facts.Evidence{Job: facts.IDOf(j.ID), Seal: facts.SealOf(j), Origin: facts.Origin{Host: p.Host, Mount: p.Mount.ID}}
 }
 
 // Witness has the depot keep facts from now on. They are durable before the journal calls their pieces settled.
@@ -85,7 +85,7 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 		why.Reader = w.terms.Self
 	}
 	if kind != facts.Read {
-		why.Mirrored, why.Forgeable = j.Mirrored && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
+		why.Mirrored, why.Forgeable = (j.Mirrored || marks.Guessed) && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
 		why.Guessed = marks.Guessed && hashed && kind == facts.Told
 	}
 	if kind == facts.Voted || kind == facts.Unopposed {

@@ -125,7 +125,11 @@ func (c *coder) file(f, previous *dataset.File) {
 func (c *coder) evidence(e *Evidence) {
 	number(c, &e.At)
 	number(c, &e.Kind)
-	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final, &e.ExactReads)
+	mounted := e.Mount != 0
+	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final, &e.ExactReads, &mounted)
+	if mounted {
+		number(c, &e.Mount)
+	}
 	number(c, &e.Job)
 	number(c, &e.Seal)
 	c.text(&e.Host, "")

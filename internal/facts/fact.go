@@ -90,7 +90,8 @@ type Evidence struct {
 	Unpinned bool
 	// Guessed means that some peer may have taken the bytes from another file, only because that had the same checksum.
 	Guessed bool
-	// Mirrored means that the bytes may come from a mirror with other versions, so that only the file's hash names them.
+	// Mirrored means that only the file's hash names the bytes, and its version does not. They may come from a mirror
+	// with other versions, or some peer may have taken them from another file or folder, because that had the hash.
 	Mirrored bool
 	// Forgeable means that the evidence was tied to the bytes by a hash that a liar can forge.
 	Forgeable bool
@@ -104,6 +105,8 @@ type Origin struct {
 	Host string
 	// Listed is when the job's listing was recorded, in Unix seconds. It stands in for a file's time of writing, where that is unknown.
 	Listed int64
+	// Mount is the ID of the job's dataset.Mount.
+	Mount uint64
 }
 
 // A Reader is a member of a roster. The zero value names nobody.

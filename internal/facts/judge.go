@@ -15,6 +15,8 @@ type Terms struct {
 	// Host is where the vault is reached, and Mirror is the operator's word that other hosts have the same objects.
 	Host   string
 	Mirror bool
+	// Mount is zero unless the job's versions are change times on a local disk, and no seal judges its bytes.
+	Mount dataset.Mount
 	// These are as in depot.Policy.
 	ReadTwice, ReadOnce, SumsWaived, HashWasWrong bool
 }
@@ -44,6 +46,8 @@ type Verdict struct {
 	Doubted bool
 	// Guess means that the bytes may be those of another file or version.
 	Guess bool
+	// ByHash means that only the job's hash has led to the bytes. If that is stale, they are not those of the file's version.
+	ByHash bool
 	// Exposed and Risky say what the job's own evidence inherits from settled bytes: a single read over a
 	// distrusted path, and a quorum that rested on the reader orders.
 	Exposed, Risky bool
@@ -107,6 +111,8 @@ func (j *Judge) Judge(file int, facts []Fact, failed ...Retraction) Verdict {
 		best.Own, best.Confirmed = own, confirmed
 	}
 	best.Summed = c.summed
+	best.ByHash = best.Standing >= Provisional && j.seal == 0 && j.job.Files[file].Checksum.Trusted() &&
+		!slices.ContainsFunc(facts, func(f Fact) bool { return j.tiesToVersion(file, f) })
 	return best
 }
 

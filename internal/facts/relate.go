@@ -57,10 +57,25 @@ func (j *Judge) relate(file int, f Fact) relation {
 
 func (j *Judge) sameVersion(file int, f Fact) bool {
 	is := j.job.Files[file]
-	if own := j.job.OwnObject(file); own != "" && f.File.Object == own && f.Why.Host == j.Host { // --canonical has only given it another name
+	if !j.Mount.Covers(f.Why.Mount, f.Why.Listed) {
+		return false
+	} else if own := j.job.OwnObject(file); own != "" && f.File.Object == own && f.Why.Host == j.Host { // --canonical has only given it another name
 		is.Object = own
 	}
 	return f.File.Same(is)
+}
+
+// tiesToVersion reports whether a fact says that its bytes are those of a file's version, and not only that they have its hash.
+func (j *Judge) tiesToVersion(file int, f Fact) bool {
+	why := f.Why
+	return f.Len > 0 && !why.Mirrored && !why.Guessed && !why.Unpinned && j.Same(file, f) && !j.void(f)
+}
+
+// Stale reports whether a fact shows that a file has a new version and its old hash. Until the vault has been read,
+// that hash proves nothing about bytes from any place.
+func (j *Judge) Stale(file int, f Fact) bool {
+	was, is := f.File, &j.job.Files[file]
+	return was.Name == is.Name && was.Size == is.Size && !j.Related(file, f) && (was.Checksum.Known() && was.Checksum == is.Checksum || j.Rewritten(file, f))
 }
 
 // madeBySeal reports whether a fact's version comes from a seal that was made without the vault. It can be compared with no other.

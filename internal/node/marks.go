@@ -18,7 +18,7 @@ type mark = wire.Check
 var (
 	// readOnce: the path from the vault is distrusted, but the pieces had no second read. Any mark that is not known means this.
 	readOnce = mark{}
-	// guessed: the pieces were taken from a file of another name or version; see depot.Marks.
+	// guessed: the pieces were taken from a file of another name, version or folder; see depot.Marks.
 	guessed = mark{'g', 'u', 'e', 's', 's', 'e', 'd'}
 )
 
@@ -44,10 +44,15 @@ func (n *Node) heedMarks() {
 	}
 }
 
+// sharesMark reports whether a mark concerns this peer's neighbours. Even among liars a hash settles pieces, and it may be stale.
+func (n *Node) sharesMark(m mark) bool {
+	return depot.SharesSums(n.job) || m == guessed && n.job.Rule.Signed()
+}
+
 // tellMarks sends them on a link, but not on an outbound visit, which gives no pieces. The lock is held.
 func (n *Node) tellMarks(l *mesh.Link) {
 	for _, m := range n.marks {
-		if depot.SharesSums(n.job) && !(l.Visit && l.Dialed) {
+		if n.sharesMark(m) && !(l.Visit && l.Dialed) {
 			l.Send(&wire.Sums{Job: n.job.FleetID(), Known: m, More: true})
 			l.Flush()
 		}
@@ -61,7 +66,7 @@ func (n *Node) hearMark(m mark) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if slices.Contains(n.marks, m) || n.stopping || !depot.SharesSums(n.job) || n.done {
+	if slices.Contains(n.marks, m) || n.stopping || !n.sharesMark(m) || n.done {
 		return
 	}
 	n.marks = append(n.marks, m)

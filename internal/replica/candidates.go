@@ -78,8 +78,9 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 		return nil, err
 	}
 	all := slices.Concat(foreign, own)
+	latest := b.latestOfOthers(all)
 	for _, f := range all {
-		if restated, ok := b.restate(f); ok {
+		if restated, ok := b.restate(f, latest); ok {
 			foreign = append(foreign, restated)
 		}
 	}

@@ -58,8 +58,8 @@ func sizeClue(name string, size int64) clue {
 func (h *importer) findLent() {
 	h.lent.files = map[int][]lent{}
 	var wanted []int
-	for file := 0; file < len(h.job.Files) && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
-		if f := &h.job.Files[file]; !f.Seal && h.lacksFile(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
+	for file := 0; file < len(h.job.Files) && h.known != nil && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
+		if f := &h.job.Files[file]; !f.Seal && h.lacksFile(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
 			wanted = append(wanted, file)
 		}
 	}
@@ -167,7 +167,7 @@ func (t *taking) takeLent(ctx context.Context, from lent) error {
 	defer f.Close()
 	buf := make([]byte, min(t.is.Size, int64(t.job.Layout.PieceSize())))
 	roots, why := t.proveLent(ctx, f, buf), t.evidence(facts.Summed)
-	why.Forgeable = t.job.HasherOf(t.file).Kind == job.XXH3
+	why.Mirrored, why.Forgeable = true, t.job.HasherOf(t.file).Kind == job.XXH3
 	begun := t.begun[t.file]
 	for nth, root := range roots {
 		piece := t.first + nth

@@ -68,6 +68,7 @@ type knowledge struct {
 	logs         []factLog // the oldest first, and the job's own last
 	own, foreign *facts.Index
 	renamed      map[string][]int32 // by each other name that a file has facts under
+	stale        bitset.Set         // the files of which Judge.Stale holds
 	// rest has, encoded, the facts that may lead to bytes under another name or in another place. It is given up if those are many.
 	rest      []restFacts
 	restBytes int
@@ -165,7 +166,7 @@ func (k *knowledge) indexOf(log factLog) *facts.Index {
 // learn reads the logs of the job and of all its places.
 func (h *importer) learn() error {
 	j := h.job
-	k := &knowledge{own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}}
+	k := &knowledge{own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}, stale: bitset.New(len(j.Files))}
 	h.known = k
 	own, last := state.At(disk.OS, h.out), ""
 	if h.store != nil {
@@ -209,10 +210,11 @@ func (h *importer) learn() error {
 			return
 		}
 		index.Add(file, some)
-		// A file is looked for under no other name if it was finished as it is, or has kept its hash, which may then be stale.
-		// A restated read shows neither, since it was finished under another name.
-		sum := some[0].File.Checksum
-		if same := k.judge.Same(file, some[0]); same && some[0].Why.Final && !some[0].Why.Guessed || !k.judge.Related(file, some[0]) && sum.Known() && sum == j.Files[file].Checksum {
+		if k.judge.Stale(file, some[0]) {
+			k.stale.Add(file)
+		}
+		// A file that was finished as it is needs no search under other names. A restated read was finished under another name.
+		if k.stale.Has(file) || k.judge.Same(file, some[0]) && some[0].Why.Final && !some[0].Why.Guessed {
 			accounted.Add(file)
 		}
 	})

@@ -7,12 +7,14 @@ import (
 )
 
 // restate returns a fact under the version and the host that the job has for its file, where those are only other names for the fact's own.
-func (b *fileImport) restate(f facts.Fact) (_ facts.Fact, ok bool) {
+// latest is the fact that was listed last, among those about other versions of the file.
+func (b *fileImport) restate(f facts.Fact, latest facts.Fact) (_ facts.Fact, ok bool) {
 	was, is, p := *f.File, *b.is, b.policy
 	if was.Name != is.Name || was.Size != is.Size {
 		return f, false
 	}
-	renamed := is.Dated && p.FormerVersion != nil && was.Version != is.Version && was.Version == b.formerVersion() // by release dea0d410
+	// An earlier release's name for a version may stand for several of today's, so it counts only until one of those has been seen.
+	renamed := p.FormerVersion != nil && was.Version != is.Version && was.Version == latest.File.Version && was.Version == b.formerVersion()
 	// An overwrite can be backdated, so where a record has no time of writing, the store's sum must name the old bytes too.
 	older := was.Written == 0 && is.Timed && f.Why.Listed != 0 && int64(is.Written) < time.Unix(f.Why.Listed, 0).Add(p.VaultAhead).Unix() &&
 		was.SameByETag(is) && was.ModTime == is.ModTime && is.Checksum.Known() && was.Checksum == is.Checksum
@@ -26,6 +28,17 @@ func (b *fileImport) restate(f facts.Fact) (_ facts.Fact, ok bool) {
 		f.Why, ok = &why, true
 	}
 	return f, ok
+}
+
+// latestOfOthers returns the argument for restate.
+func (b *fileImport) latestOfOthers(all []facts.Fact) facts.Fact {
+	latest := facts.Fact{File: b.is, Why: &facts.Evidence{}}
+	for _, f := range all {
+		if f.File.Name == b.is.Name && f.File.Version != b.is.Version && f.Why.Listed >= latest.Why.Listed {
+			latest = f
+		}
+	}
+	return latest
 }
 
 // formerVersion asks the vault only once.

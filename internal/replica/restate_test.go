@@ -24,6 +24,21 @@ func TestAFileIsKnownByItsFormerVersion(t *testing.T) {
 	}
 }
 
+func TestAFormerVersionCountsOnlyUntilALaterOneHasBeenSaved(t *testing.T) {
+	t.Parallel()
+	out := save(t, newJob(t, oneFile), 10, true)
+	policy := depot.Policy{FormerVersion: func(dataset.File) string { return "1" }}
+	as := func(version string) *job.Job {
+		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version = version })
+	}
+	_, err := takeUp(t.Context(), out, as("1 with a hash"), policy, nil)
+	check(t, err)
+	imported, err := takeUp(t.Context(), out, as("1 with another hash"), policy, nil)
+	if check(t, err); imported.Bytes != 0 {
+		t.Errorf("%d bytes are reused", imported.Bytes)
+	}
+}
+
 func TestARecordWithNoTimesOfWritingKeepsWhatIsOlderAndSummed(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

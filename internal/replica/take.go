@@ -214,7 +214,7 @@ func (t *taking) take(s *span, piece int, x assembly) error {
 	found := t.derive(s, x, root)
 	if v.Standing == facts.Settled && !v.Summed && facts.Proves(t.is.Checksum) { // so that the hash leads to these bytes, should the file be renamed
 		why := t.evidence(facts.Told)
-		why.Guessed, why.Forgeable = true, true
+		why.Guessed, why.Forgeable, why.Mirrored = true, true, why.Mirrored || v.ByHash
 		found = append(found, t.rootFact(x, root, why))
 	}
 	if t.policy.SealEntries != nil {
@@ -247,7 +247,9 @@ func (t *taking) derive(s *span, x assembly, root dataset.Hash) (derived []facts
 	named, _, _ := s.namedIn(c, x.Extent) // which has been read
 	whole := t.rootFact(x, root, nil)
 	if c.summed != nil {
-		named = append(named, facts.Fact{File: c.summed.File, Off: whole.Off, Len: whole.Len, Hasher: job.Hasher{Kind: job.BLAKE3}, Why: c.summed.Why})
+		why := *c.summed.Why
+		why.Mirrored = why.Mirrored || x.weakest().ByHash
+		named = append(named, facts.Fact{File: c.summed.File, Off: whole.Off, Len: whole.Len, Hasher: job.Hasher{Kind: job.BLAKE3}, Why: &why})
 	}
 	if !slices.ContainsFunc(named, func(f facts.Fact) bool { return facts.IsRoot(t.job, t.file, f) }) {
 		t.mu.Lock()
@@ -319,10 +321,10 @@ func (t *taking) keepChunks(piece int, x assembly) error {
 
 // inherit marks the job with whatever weakens some bytes that it has taken.
 func (t *taking) inherit(v facts.Verdict) {
-	if v.Exposed || v.Guess || v.Risky {
+	if v.Exposed || v.Guess || v.ByHash || v.Risky {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.marks = t.marks.Or(depot.Marks{Exposed: v.Exposed, Guessed: v.Guess && v.Standing == facts.Settled, Risky: v.Risky}); v.Guess {
+		if t.marks = t.marks.Or(depot.Marks{Exposed: v.Exposed, Guessed: v.Guess && v.Standing == facts.Settled || v.ByHash, Risky: v.Risky}); v.Guess {
 			t.guessed[t.file] = true
 		}
 	}

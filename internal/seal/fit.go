@@ -86,7 +86,9 @@ func (t *Trailer) Offline() bool { return t.index.Offline }
 func (t *Trailer) madeFor(listed []dataset.File, file dataset.File) bool {
 	// Data and seal may move together. But if a redirect leads only the data
 	// elsewhere, equal versions mean nothing.
-	return t.footer.Versions == Versions(listed) && (bytes.Equal(t.index.Objects, hashObjects(listed)) || beside(listed, file))
+	// A seal that was made by the path, or through a vault of an earlier release, has the versions without the hashes that 'mete vault' adds.
+	fits := t.footer.Versions == Versions(listed) || t.footer.Versions == versionsAs(listed, dataset.WithoutSum)
+	return fits && (bytes.Equal(t.index.Objects, hashObjects(listed)) || beside(listed, file))
 }
 
 // fit checks that the seal's table has a hash for each piece of the files.
@@ -144,9 +146,13 @@ func beside(files []dataset.File, seal dataset.File) bool {
 
 // Versions hashes what a vault says of its files, less their place in it and the modes of folders.
 func Versions(files []dataset.File) dataset.Hash {
+	return versionsAs(files, func(version string) string { return version })
+}
+
+func versionsAs(files []dataset.File, as func(version string) string) dataset.Hash {
 	h := dataset.NewLineHash()
 	for f := range dataset.EachWithoutFolderModes(files) {
-		h.Hex(f.Name).Number(f.Size).Hex(f.Version).Mode(f.Mode).Hex(f.Link.String()).End()
+		h.Hex(f.Name).Number(f.Size).Hex(as(f.Version)).Mode(f.Mode).Hex(f.Link.String()).End()
 	}
 	return h.Sum()
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -17,11 +18,12 @@ import (
 
 // A Memo has the hashes of the files of the last seal of a folder on this machine, so that the next need not read those that nobody has written to.
 // It holds a file only if the kernel is sure to move its change time at any later write, which no program can set back.
+// It holds the file only while its disk stays mounted, since a power cut can undo that move and keep the write.
 // It is a cache: one that is absent, damaged or of another version only costs reads.
 //
 // The file has memoMagic, the piece size in 8 bytes, a record for each file, and the XXH3 of all that. A record has:
 //
-//	16  the XXH3 of the file's name, inode, size, mtime and change time
+//	16  the XXH3 of the file's name, mount, inode, size, mtime and change time
 //	32  its digest
 //	 4  the length of what follows
 //	    its entries of the seal's table, unless it is a single piece
@@ -30,6 +32,7 @@ type Memo struct {
 	records   []byte
 	offsets   map[xxh3.Uint128]int // of each record's digest
 	pieceSize int
+	mounts    sync.Map // tripwire.MountOf, by device
 }
 
 const (
@@ -67,12 +70,24 @@ func (m *Memo) piecesAt(at int) []byte {
 	return m.records[at+memoSum+memoLength:][:binary.BigEndian.Uint32(m.records[at+memoSum:])]
 }
 
-// status returns how one of Files stood when it was scanned, and the memo's key for that.
+func (m *Memo) mountOf(device uint64) uint64 {
+	mount, known := m.mounts.Load(device)
+	if !known {
+		mount, _ = m.mounts.LoadOrStore(device, tripwire.MountOf(device))
+	}
+	return mount.(uint64)
+}
+
+// status returns how one of Files stood when it was scanned, and the memo's key for that. The key is zero if the mount is unknown.
 func (h *Hashed) status(file int) (observation, xxh3.Uint128) {
 	var room [256]byte
 	name, b := h.Files[file].Name, room[:0]
 	seen, _ := h.subject.Folder.follow(name) // which has been done before
-	for _, n := range []uint64{seen.Inode, uint64(seen.Size), uint64(seen.Modified), uint64(seen.Changed)} {
+	mount := h.subject.Memo.mountOf(seen.Device)
+	if mount == 0 {
+		return seen, xxh3.Uint128{}
+	}
+	for _, n := range []uint64{mount, seen.Inode, uint64(seen.Size), uint64(seen.Modified), uint64(seen.Changed)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	return seen, xxh3.Hash128(append(b, name...))

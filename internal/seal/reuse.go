@@ -15,7 +15,8 @@ type Last struct {
 	Unchanged func(was, is Entry) bool
 	// Whole is as in Fit. The hashes are then of the publisher's own files.
 	Whole bool
-	// SkipsDenied is as in Subject.
+	// Mounted and SkipsDenied are as in Subject.
+	Mounted     uint64
 	SkipsDenied bool
 
 	format    uint32
@@ -31,7 +32,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Before: before, Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied,
+	l := &Last{Before: before, Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), Mounted: t.index.Mounted, SkipsDenied: t.index.SkipsDenied,
 		format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
 	at, decode, weigh := t.filesSection(), collectListing, listingWeight
 	if !t.HasListing() {

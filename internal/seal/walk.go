@@ -24,16 +24,16 @@ type observation struct {
 	name           string
 	mode           fs.FileMode
 	Size, Modified int64
-	// Changed and Inode are set for a plain file, since copying tools set its mtime back.
-	Changed int64
-	Inode   uint64
+	// These are set for a plain file, since copying tools set its mtime back.
+	Changed       int64
+	Device, Inode uint64
 }
 
 func observe(name string, st *unix.Stat_t) observation {
 	e := observation{name: name, mode: fs.FileMode(st.Mode).Perm(), Size: st.Size, Modified: dataset.ModTimeOf(time.Unix(st.Mtim.Unix()))}
 	switch st.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		e.Changed, e.Inode = st.Ctim.Nano(), st.Ino
+		e.Changed, e.Device, e.Inode = st.Ctim.Nano(), uint64(st.Dev), st.Ino
 	case unix.S_IFDIR:
 		e.mode |= fs.ModeDir
 	case unix.S_IFLNK:

@@ -16,10 +16,11 @@ import (
 )
 
 // disk is a file or a folder on this machine. Every version that it gives can be relied on:
-// where a file's times prove nothing, the version follows the file's bytes.
+// where a file's times prove nothing, or prove nothing after a power cut, the version follows the file's bytes.
 type disk struct {
 	*folder.Root
-	prints *fingerprints
+	prints   *fingerprints
+	editions *editions
 }
 
 // OnDisk returns the file or folder at path.
@@ -32,7 +33,7 @@ func OnDisk(path string) (Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	return disk{root, new(fingerprints)}, nil
+	return disk{root, new(fingerprints), newEditions()}, nil
 }
 
 func (d disk) Open(name string) (*Object, error) { return d.open(name, true) }
@@ -48,20 +49,31 @@ func (d disk) open(name string, fresh bool) (*Object, error) {
 		return nil, err
 	}
 	o := &Object{File: f.File, ReaderAt: f, close: f.Close}
-	if o.Dated = false; !f.Dated || f.Size == 0 {
-		d.Outlast(f)
-		return o, nil
-	}
-	switch p, err := d.prints.of(f, fresh); {
-	case err == nil:
-		o.Version, o.ReaderAt = p.version, checked{f, p}
+	o.Dated = false
+	switch err := d.identify(o, f, fresh); {
 	case errors.Is(err, backend.ErrChanged): // The file is being written, so this version is gone already.
-		o.ReaderAt = failing{err}
-	default:
+		o.Version, o.ReaderAt = folder.ETag("gone", f.Version), failing{err}
+	case err != nil:
 		f.Close()
 		return nil, err
 	}
 	return o, nil
+}
+
+// identify gives an object a version that follows its bytes, unless its change time does so for good.
+func (d disk) identify(o *Object, f *folder.File, fresh bool) (err error) {
+	if f.Dated && f.Size > 0 {
+		p, err := d.prints.of(f, fresh)
+		if err == nil {
+			o.Version, o.ReaderAt = p.version, checked{f, p}
+		}
+		return err
+	}
+	d.Outlast(f)
+	if mount := d.Mount().ID; mount != 0 && f.Size > 0 {
+		o.Version, err = d.editions.of(f, mount)
+	}
+	return err
 }
 
 // failing is a file of which no byte can be read.
@@ -80,8 +92,11 @@ func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
 	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular })
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range files {
-		if files[i].Dated {
+	mount := d.Mount().ID
+	for i, f := range files {
+		if version, ok := d.editions.known(f, mount); ok {
+			files[i].Version = version
+		} else if f.Dated || mount != 0 && f.Size > 0 {
 			workers.Go(func() error { return d.describeByBytes(&files[i]) })
 		}
 	}

@@ -68,7 +68,11 @@ func TestReuseTakesOnlyWhatASealOrAHashProves(t *testing.T) {
 
 				f.Must(os.RemoveAll(dir)) // what was taken counts as saved
 				f.Vault.Put("later", nil)
-				f.Peers.Get()
+				if c.proof == "sums" {
+					f.Peers.Get(flags[2:]...)
+				} else {
+					f.Peers.Get()
+				}
 				f.Peers.AwaitDone()
 				if read := f.Vault.TakeBill().ByFile; c.proof == "sums" && read["same"] > 0 {
 					f.Errorf("a later sync has read %v", read)

@@ -2,7 +2,11 @@
 
 package folder
 
-import "os"
+import (
+	"os"
+
+	"mete/internal/dataset"
+)
 
 // Only Linux's file systems are known to keep true change times.
 
@@ -15,3 +19,5 @@ func isMountRoot(string) (mounted, known bool) { return false, false }
 func protect(*os.File, int64, int, bool) {}
 
 func awaitWrite(*os.File, int64) {}
+
+func mountAt(string) (none dataset.Mount) { return none }

@@ -66,8 +66,19 @@ func (r *Root) timekeepingAt(path string, st *unix.Stat_t) timekeeping {
 func (r *Root) ForgetDevices(interval time.Duration) {
 	if last := r.forgotten.Load(); last == nil || time.Since(*last) >= interval {
 		r.devices.Clear()
+		r.mount.Store(nil)
 		r.forgotten.Store(new(time.Now()))
 	}
+}
+
+// Mount returns the time within which the change times of the Root's files prove anything. ForgetDevices has it asked for again.
+func (r *Root) Mount() dataset.Mount {
+	m := r.mount.Load()
+	if m == nil {
+		m = new(mountAt(r.folder + r.single))
+		r.mount.Store(m)
+	}
+	return *m
 }
 
 // hasChangeTime reports whether the file at path has a change time that no program can set.
@@ -163,6 +174,15 @@ func (f *File) readAt(b []byte, off int64) (int, error) {
 		return 0, Changed(f.Name)
 	}
 	return n, err
+}
+
+// Protect does for the whole file at once what ReadAt does for each range, which is then quicker.
+func (f *File) Protect() { protect(f.file, 0, 0, f.layered) }
+
+// IsHole reports whether the file is known to have no data in a range.
+func (f *File) IsHole(from, to int64) bool {
+	data, err := unix.Seek(int(f.file.Fd()), from, unix.SEEK_DATA)
+	return err == unix.ENXIO || err == nil && data >= to
 }
 
 // FormerVersion returns what release dea0d410 called the file's version.

@@ -56,10 +56,12 @@ func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 	return f, err
 }
 
-// formerVersion asks only our own vault, whose ETags on some disks have changed since release dea0d410.
+// formerVersion concerns only our own vault, whose ETags have changed since earlier releases.
 func (s *Server) formerVersion(ctx context.Context, f dataset.File) string {
 	if !s.ownVault.Load() {
 		return f.Version
+	} else if !f.Dated {
+		return dataset.WithoutSum(f.Version)
 	}
 	former, err := backend.Insist(ctx, func() (string, error) { // if this fails, the file is read again
 		resp, err := s.do(ctx, http.MethodHead, s.locate(f), http.Header{"If-Match": {f.Version}})

@@ -1,0 +1,75 @@
+package nightly
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	. "mete/internal/fleettest"
+)
+
+// A list of checksums may be older than the vault's files. A peer may have the old bytes itself, or get them from one that has.
+func TestBytesThatOnlyAStaleListLedToDoNotOutlastIt(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"crash", "byzantine"} {
+		for _, way := range []string{"reuse", "rename", "reuse after a sync"} {
+			t.Run(faults+", "+way, func(t *testing.T) {
+				Run(t, 3, func(f *Fleet) {
+					old := map[string][]byte{"large": Chunks(60, "old"), "small": Chunks(1, "old")}
+					declared := []string{"--faults", faults, "--beta", "0.34"}
+					list := func(prefix string) []string {
+						var sums []byte
+						for name, data := range old {
+							sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(data), prefix+name)
+						}
+						return slices.Concat(declared, []string{"--checksums", f.WriteFile(prefix+"SUMS", sums)})
+					}
+					sync := func(flags []string, more ...string) {
+						f.Peers[0].Get(slices.Concat(flags, more)...)
+						f.Peers[1:].Get(flags...)
+						f.Peers.AwaitExit(0)
+					}
+					for name, data := range old {
+						f.WriteFile("rsync/"+name, data)
+					}
+					prefix, reuse := "", []string{"--reuse", filepath.Join(f.Dir, "rsync")}
+					if way != "reuse" {
+						for name, data := range old {
+							f.Vault.Put(name, data)
+						}
+						sync(list(""))
+					}
+					if way == "rename" {
+						prefix, reuse = "next-", nil
+						for name := range old {
+							f.Must(os.Remove(filepath.Join(f.Dir, DataName, name)))
+						}
+					}
+					f.Vault.Put(prefix+"large", Chunks(60, "new"))
+					f.Vault.Put(prefix+"small", Chunks(1, "new"))
+					if way == "reuse after a sync" {
+						f.Peers[0].Get(slices.Concat(list(""), reuse)...)
+						f.Peers[1:].Get(list("")...)
+						f.Peers[0].AwaitExit(1)
+						return
+					}
+					// The first peer is done before the others begin, so that they need not read the vault.
+					f.Peers[0].Get(slices.Concat(list(prefix), reuse, []string{"--linger", "1h"})...).Await(DoneEvent)
+					if faults == "crash" { // among liars they would read the vault, and find the list stale
+						reuse = nil
+					}
+					f.Peers[1:].Get(slices.Concat(list(prefix), reuse)...)
+					f.Peers[1:].AwaitExit(0)
+					f.Peers[0].Stop()
+					f.Vault.Put("empty", nil) // which makes another job under the same list
+					sync(list(prefix))
+					sync(declared)
+					f.Peers.AwaitDone()
+				})
+			})
+		}
+	}
+}

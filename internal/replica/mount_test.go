@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+)
+
+func TestAChangeTimeProvesAFileOnlyWithinOneMount(t *testing.T) {
+	t.Parallel()
+	earlier, later := time.Now().Unix()-3600, time.Now().Unix()+3600
+	for name, c := range map[string]struct {
+		was, is dataset.Mount
+		keeps   bool
+	}{
+		"the same mount":                     {dataset.Mount{ID: 1}, dataset.Mount{ID: 1}, true},
+		"another mount":                      {dataset.Mount{ID: 1}, dataset.Mount{ID: 2}, false},
+		"an earlier release, in this boot":   {dataset.Mount{}, dataset.Mount{ID: 2, Booted: earlier}, true},
+		"an earlier release, in a past boot": {dataset.Mount{}, dataset.Mount{ID: 2, Booted: later}, false},
+	} {
+		for _, pieces := range []int{4, 10} {
+			j := newJob(t, oneFile)
+			out := saveUnder(t, j, depot.Policy{Mount: c.was}, pieces, true)
+			_, err := takeUp(t.Context(), out, j, depot.Policy{Mount: c.is}, nil)
+			if check(t, err); open(t, out).hasSettled(0) != c.keeps {
+				t.Errorf("after %s, a job with %d pieces keeps them: %t", name, pieces, !c.keeps)
+			}
+		}
+	}
+}

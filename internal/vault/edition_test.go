@@ -1,0 +1,68 @@
+package vault
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/source/folder"
+)
+
+func TestAVersionOutlastsAMountOnlyWithItsBytes(t *testing.T) {
+	dir := t.TempDir()
+	root, err := folder.NewRoot(dir, true)
+	must(t, err)
+	e, stamp := newEditions(), folder.ETag("times that a power cut has kept")
+	versionOf := func(mount uint64, last byte, sparse bool) string {
+		data := make([]byte, segmentBytes+1)
+		data[segmentBytes] = last
+		file, err := os.Create(filepath.Join(dir, "a"))
+		must(t, err)
+		if sparse {
+			_, err = file.WriteAt(data[segmentBytes:], segmentBytes)
+		} else {
+			_, err = file.Write(data)
+		}
+		must(t, err)
+		must(t, file.Close())
+		f, err := root.Open("a")
+		must(t, err)
+		defer f.Close()
+		f.Version = stamp
+		version, err := e.of(f, mount)
+		must(t, err)
+		return version
+	}
+	first := versionOf(1, 'a', true)
+	if dataset.WithoutSum(first) != stamp {
+		t.Errorf("%s does not show that earlier releases called it %s", first, stamp)
+	}
+	if versionOf(2, 'a', false) != first {
+		t.Error("the same bytes have a new version in a new mount")
+	}
+	if versionOf(3, 'b', true) == first {
+		t.Error("other bytes have the old version in a new mount")
+	}
+}
+
+func TestAVaultOnALocalDiskListsAndServesVersionsWithTheirHashes(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "a"), []byte("a"), 0o644))
+	data, err := OnDisk(dir)
+	must(t, err)
+	byTimes, err := data.(disk).Root.Open("a")
+	must(t, err)
+	defer byTimes.Close()
+	if data.(disk).Mount().ID == 0 || byTimes.Dated {
+		t.Skip("this is no local disk whose change times are believed")
+	}
+	for range 2 {
+		files, err := Files(data)
+		must(t, err)
+		served := get(t, newVault(t, Config{Data: data}), "/a", "r").Header().Get("ETag")
+		if files[0].Version != served || served == byTimes.Version {
+			t.Errorf("the file's times give %s, and it is listed as %s and served as %s", byTimes.Version, files[0].Version, served)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+# When two files are the same
+
+A version proves that a file is the same only if it changes with the bytes, and sealed bytes are found by their roots. Model testers found
+sixteen places where e4c7020e guessed instead. `Judge.relate` now decides for every source of saved bytes.
+
+## A ctime holds only within one mount
+
+`fdatasync` makes a write durable without its times, so a power cut can leave new bytes under the old ctime. Nothing on the disk shows that afterwards.
+
+`tripwire.MountOf` names a mount by the boot ID and the inode number of the file system's folder in sysfs. The kernel's mount ID would not do, since it differs
+in each mount namespace, and systemd gives a service a new one at each start.
+
+| Option for `mete vault` | Outcome |
+|---|---|
+| Put the mount in the ETag | Rejected. Each restart of the machine would cost the fleet a whole copy, and spoil every seal |
+| Keep the ETag, and note the hashes in a cache so as to see a change after a restart | Rejected. A lost cache, as in a container, looks like a first start, and the old ETag would name new bytes |
+| Add a hash of the bytes to the ETag | Chosen. It needs no state, and unchanged files keep their ETags across a restart |
+
+The new ETag begins with the old one. So a node knows what it saved under e4c7020e's ETags with no request, and seals that have the old ETags still fit.
+Such a seal cannot show an edit that a power cut has hidden, until it is made again through the vault.
+
+A path keeps its versions, since a server and its NFS clients must agree on them, and so must a seal. The mount is instead part of each fact's evidence.
+A fact of an earlier release has none, and counts if it was gained since the machine started.
+
+**Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes.
+A `get` or an agent whose source is a path on a local disk, with no seal, reads it all again after a restart of the machine. The first publish after a restart reads every file.
+
+**Not covered.** An NFS client cannot see that its server has lost power.
+
+## Bytes that only a hash has led to
+
+A list of checksums can be older than the files. Bytes that are taken from another name or folder because they have the listed hash are therefore not known to be those of the file's version.
+Such a job is marked, the mark reaches its neighbours ahead of any piece, and its facts count only beside a hash or a seal. Its own reads count as before.
+
+A mark for each file would cost less when the list is dropped, but a rename of a million files would then send a million marks to each neighbour.
