@@ -2,13 +2,9 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
-
-	"mete/internal/knownbug"
 )
 
 func TestWhatAHookUnpacksOrTakesAwayIsNotBoughtAgain(t *testing.T) {
@@ -69,20 +65,26 @@ func TestTheScrubBuysNoFileThatAHookHasConsumed(t *testing.T) {
 }
 
 func TestTheScrubBuysNoFileThatAHookHasUnpackedInATree(t *testing.T) {
-	s := newWebServer(t, 1)
-	s.publish("a", []byte("a"))
-	billed := s.meter()
-	agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", `mv "$1/a" "$1/unpacked"`)
-	agent.await(t, "the hook succeeded", 1)
-	// The scrub makes a round in a millisecond, so only a mended one lets this time pass.
-	for limit := time.Now().Add(3 * time.Minute); billed.Load() == 1 && !agent.gone() && time.Now().Before(limit); {
-		time.Sleep(10 * time.Millisecond)
+	t.Parallel()
+	for name, c := range map[string]struct{ scrub, hook string }{
+		"it is renamed":         {"1ms", `mv "$1/a" "$1/unpacked"`},
+		"there is no scrub":     {"0", `cat "$1/a" > "$1/unpacked" && rm "$1/a"`},
+		"it may have one name":  {"1ms", `test "$(find "$1/a" -links 1)" && cat "$1/a" > "$1/unpacked" && rm "$1/a"`},
+		"the hook waits for it": {"1ms", `mv "$1/a" "$1/unpacked"; until test -e "$1/a"; do sleep 0.01; done`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			billed := s.meter()
+			agent := s.startAgent("--trust-mtime", "--scrub="+c.scrub, "--hook", c.hook)
+			agent.await(t, "the hook succeeded", 1)
+			agent.await(t, `"switched"`, 2)
+			s.mustHold("current/a", []byte("a"))
+			if s.mustHold("current/unpacked", []byte("a")); billed.Load() > 1 {
+				t.Errorf("the file was bought again:\n%s", agent.output())
+			}
+		})
 	}
-	var broken error
-	if billed.Load() > 1 {
-		broken = errors.New("the file was bought again")
-	}
-	knownbug.Expect(t, "scrub-rebuys-consumed-file", broken)
 }
 
 func TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan(t *testing.T) {

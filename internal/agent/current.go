@@ -241,13 +241,13 @@ func (s *versions) showLocked(c choice) error {
 	return nil
 }
 
-// substitute has Current lead to v in place of a damaged folder of the same release, and leaves any pin as it is.
+// substitute has Current lead to v, which a repair has left, if the version in use is of the same release. It leaves any pin as it is.
 func (s *versions) substitute(v version) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r, err := s.record()
 	damaged := s.inUse()
-	if err != nil || damaged == v || s.nameOf(damaged) != s.nameOf(v) {
+	if err != nil || s.leadsTo(v) || s.nameOf(damaged) != s.nameOf(v) {
 		return err
 	} else if c := r.Chosen; c.version() == damaged {
 		c.Version = v.String()

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"mete/internal/carry"
 	"mete/internal/dataset"
 	"mete/internal/state"
 
@@ -92,6 +93,16 @@ func (h *hook) handOn(ctx context.Context, v version) bool {
 	return err == nil
 }
 
+// forgetLostWork is for a version that is about to be made again. Files of --prepare or --local may then be there, and must not pass for the hook's.
+func (h *hook) forgetLostWork(v version) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if last := h.last(); last.in == v && slices.ContainsFunc(last.names, func(name string) bool { return gone(h.versions.path(v) + name) }) {
+		return h.write(work{})
+	}
+	return nil
+}
+
 // handsOnFrom reports whether v holds the command's work for the data in use. Without v, it would run again for that data.
 func (h *hook) handsOnFrom(ctx context.Context, v version) bool {
 	h.mu.Lock()
@@ -122,7 +133,16 @@ func (h *hook) link(last work, v version) error {
 	case last.in == v:
 		return nil
 	}
-	return linkAll(state.Fenced(from), from, filepath.Join(filepath.Dir(from), v.String()), now.names)
+	if err := linkAll(state.Fenced(from), from, filepath.Join(filepath.Dir(from), v.String()), now.names); err != nil {
+		return err
+	}
+	h.noteNames(work{v, now.names})
+	return nil
+}
+
+// noteNames tells 'mete verify' that the command's files are no flaws. If that fails, it lists them.
+func (h *hook) noteNames(w work) {
+	_ = carry.NoteHooked(h.versions.path(w.in), w.names)
 }
 
 // survey lists what a version holds beside the dataset, or has beside it if it is one file. A version that has been pruned holds nothing.

@@ -12,9 +12,9 @@ import (
 
 // This file finds what a new version takes from older copies: their bytes, owners and permissions.
 
-// gather returns the finished versions, and has v take in those that were left unfinished.
+// gather returns the finished versions, and has v, which is to hold a release of that name if any, take in those that were left unfinished.
 // From there on a version is an output like any other.
-func (a *agent) gather(ctx context.Context, all []version, v version, p store.Policy) (donors []*replica.Replica, err error) {
+func (a *agent) gather(ctx context.Context, all []version, v version, release string, p store.Policy) (donors []*replica.Replica, err error) {
 	// A kept folder of the same data comes first, since its files can be shared.
 	if at := slices.IndexFunc(all, func(other version) bool { return other != v && other.data == v.data && !gone(a.versions.path(other)) }); at > 0 {
 		all = slices.Concat(all[at:at+1], all[:at], all[at+1:])
@@ -38,7 +38,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			}
 		}
 		if r != nil && r.Finished() { // its folder may be away, and come back
-			r.Linkable = a.mayLink(other, v)
+			r.Linkable = a.mayLinkAs(other, v, release)
 			donors = append(donors, r)
 			if err := store.TakeSpared(a.versions.path(v), path); err != nil {
 				return nil, err
@@ -70,10 +70,15 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 	return donors, nil
 }
 
-// mayLink reports whether two versions may share files by hard links. A link between folders of the same data spreads
+// mayLink reports whether two versions may share files by hard links. A link between folders of the same data and name spreads
 // no write to another release. But no version is linked under --prepare, whose writes must not reach one that is in use.
 func (a *agent) mayLink(one, other version) bool {
-	return a.PrepareCommand == "" && (a.HardLinks || one.data == other.data)
+	return a.mayLinkAs(one, other, a.versions.labelOf(other).Release.Name)
+}
+
+// mayLinkAs is mayLink for a version that has yet to be labelled with its release.
+func (a *agent) mayLinkAs(one, other version, release string) bool {
+	return a.PrepareCommand == "" && (a.HardLinks || one.data == other.data && a.versions.labelOf(one).Release.Name == release)
 }
 
 // leftByGet returns what 'get' has saved for this folder, and whether it has published a copy there.

@@ -79,14 +79,33 @@ func (a *agent) markUnprepared(v version, files []dataset.File) error {
 	if err := createState(path); err != nil { // and so the folder of the versions
 		return err
 	}
+	if lost {
+		if err := a.hook.forgetLostWork(v); err != nil {
+			return err
+		}
+	}
+	return s.unprepare(v, lost)
+}
+
+// unprepare marks a version. If it may have been offered for use, that is first undone.
+func (s *versions) unprepare(v version, offered bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if lost {
+	if offered {
 		if err := s.withdraw(v); err != nil {
 			return err
 		}
 	}
 	return s.setPrepared(v, false)
+}
+
+// passedNote says that the command has passed a version. The lack of a mark does not, since the agent may have had no command then.
+var passedNote = state.Bytes("note-passed")
+
+// untested reports whether a version has neither passed the command nor ever been in use.
+func (s *versions) untested(v version) bool {
+	_, shown := s.uses([]version{v})[v]
+	return !shown && !s.hasNote(v, passedNote) && v != s.inUse() && v != s.chosen()
 }
 
 // withdraw durably removes the names that say that a version is ready for use. The switch makes them anew. The caller holds mu.
@@ -128,6 +147,11 @@ func (r *rejection) Error() string { return r.why }
 
 // prepare readies a version unless it has passed already. If the command fails, the error is a *rejection.
 func (t *target) prepare(ctx context.Context, v version) error {
+	if t.PrepareCommand != "" && t.versions.untested(v) {
+		if err := t.versions.unprepare(v, true); err != nil {
+			return err
+		}
+	}
 	if t.versions.prepared(v) {
 		return nil
 	} else if r := t.standing.rejectionOf(func(r *rejection) bool { return r.version == v }); r != nil {
@@ -151,6 +175,8 @@ func (t *target) prepare(ctx context.Context, v version) error {
 			t.Log.Error(r.why)
 			t.Report(event.Event{Event: event.Rejected, Reason: r.why, Path: t.versions.path(v)})
 			return r
+		} else if err := passedNote.Write(t.versions.path(v), []byte("yes")); err != nil {
+			return err
 		}
 	}
 	if err := t.saveLocal(v); err != nil {
@@ -161,6 +187,13 @@ func (t *target) prepare(ctx context.Context, v version) error {
 
 // runPrepare runs the command, and returns why the version is rejected, or "".
 func (t *target) runPrepare(ctx context.Context, v version) (why string, err error) {
+	overrides, err := t.versions.overrides()
+	if err == nil { // the version may have been made before there was a command
+		err = overrides.PartAll(t.versions.path(v))
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot copy the files that the version shares, as --prepare needs: %w", disk.Explain(err))
+	}
 	changed := changedList.In(state.Dir(t.versions.path(v)))
 	defer os.Remove(changed)
 	previous := t.versions.lastInUse()

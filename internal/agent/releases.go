@@ -76,12 +76,41 @@ func (s *versions) keeps(r repo.Release) bool {
 }
 
 // checkName refuses a release whose name the node keeps with other content, as after a repository was made anew.
+// It also refuses one whose name a file of the user's has.
 func (s *versions) checkName(r repo.Release) error {
 	v := s.folderOf(r.Name)
 	if kept := s.labelOf(v).Release; kept.Name == r.Name && kept.Content != r.Content && !gone(s.path(v)) {
 		return fmt.Errorf("this node keeps a release named %s whose content is not that of the repository's %[1]s; publish that under a new name", r.Name)
 	}
-	return nil
+	return s.checkNameFree(r.Name)
+}
+
+// A readyNote is what releases/NAME.json holds.
+type readyNote struct {
+	Name   string    `json:"name"`
+	Time   time.Time `json:"time"`
+	Digest string    `json:"digest"`
+}
+
+func (n readyNote) text() []byte {
+	text, _ := json.Marshal(n)
+	return append(text, '\n')
+}
+
+// checkNameFree refuses to give a release a name under which somebody else has put a file.
+func (s *versions) checkNameFree(name string) error {
+	if name == "" || s.folderOf(name) != (version{}) {
+		return nil
+	}
+	path := filepath.Join(s.dir, releasesDir, name)
+	if gone(path) {
+		path += ".json"
+		var note readyNote
+		if text, _ := disk.ReadFile(disk.OS, path); gone(path) || json.Unmarshal(text, &note) == nil && note.Name == name && slices.Equal(note.text(), text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("won't replace %s, because mete did not put it there; move it away and restart the agent, or choose another --out", path)
 }
 
 // placeRelease returns the version in which a release's job runs. That is a kept folder of the release if the job can run there as it stands.
@@ -115,6 +144,8 @@ func (s *versions) bind(v version, takeOver bool) error {
 	name := s.labelOf(v).Release.Name
 	if was := s.folderOf(name); name == "" || was == v || !takeOver && !gone(s.path(was)) {
 		return nil
+	} else if err := s.checkNameFree(name); err != nil {
+		return err
 	}
 	if err := disk.MakeFolders(state.Fenced(s.pin.Name), filepath.Dir(s.pin.Name), s.inFolder(releasesDir)); err != nil {
 		return disk.Explain(err)
@@ -129,12 +160,7 @@ func (s *versions) offer(v version, takeOver bool) error {
 	if err := s.bind(v, takeOver); err != nil || r.Name == "" {
 		return err
 	}
-	text, _ := json.Marshal(struct {
-		Name   string    `json:"name"`
-		Time   time.Time `json:"time"`
-		Digest string    `json:"digest"`
-	}{r.Name, r.Time, r.Digest})
-	text = append(text, '\n')
+	text := readyNote{r.Name, r.Time, r.Digest}.text()
 	path := s.inFolder(filepath.Join(releasesDir, r.Name+".json"))
 	if was, _ := disk.ReadFile(disk.OS, path); slices.Equal(was, text) {
 		return nil

@@ -58,9 +58,9 @@ func (e entry) wrongIn(root string) bool {
 // firstWrong returns the first of some entries that a version lacks. Those that the hook may have consumed do not count.
 func (a *agent) firstWrong(v version, entries []entry) (entry, bool) {
 	root := a.versions.path(v)
-	single := len(entries) > 0 && entries[0].name == ""
-	if gone(root) {
-		return entry{}, !single || !a.hook.took(v)
+	if gone(root) && len(entries) > 0 {
+		single := entries[0].name == ""
+		return entries[0], !single || !a.hook.took(v)
 	} else if at := slices.IndexFunc(entries, func(e entry) bool { return e.wrongIn(root) }); at >= 0 && !a.hook.took(v) {
 		return entries[at], true
 	}
@@ -79,7 +79,7 @@ func (l *lookout) look(a *agent, v version) {
 	if d.health == rotten || d.health == misshapen && a.worksOn(v) {
 		return
 	}
-	if e, wrong := a.firstWrong(v, l.suspect); wrong && l.suspect != nil && !a.versions.away() {
+	if e, wrong := a.firstWrong(v, l.suspect); wrong && !a.versions.away() {
 		if d.health != misshapen {
 			a.Log.Warn("a part of a version is missing or has changed", "path", disk.Join(root, e.name))
 			a.versions.verdicts.condemn(v, misshapen)

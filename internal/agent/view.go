@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,18 +25,32 @@ func mayBeView(dir string) bool {
 	return !disk.Local(dir) || kind == "overlay"
 }
 
-// mountNames returns two names for the mount that a folder is on. The first is the same in every container
-// until the machine restarts. The second outlasts a restart, for jobs that begin before the agent does.
-func mountNames(dir string) (byNumber, byPlace string) {
+// A mountID tells one mount from the others of the same files, on this machine or another.
+type mountID struct {
+	boot, device string // these are the same in every container, until the machine restarts
+	place        string // the host's name, the mount point and its kind, which outlast a restart
+}
+
+func mountOf(dir string) mountID {
 	var info syscall.Stat_t
-	_ = syscall.Stat(dir, &info) // a folder that is not there has no versions to hold
+	_ = syscall.Stat(dir, &info) // the place still tells
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	host, _ := os.Hostname()
-	if len(boot) == 0 {
-		boot = []byte(host)
-	}
-	mount := disk.MountPoint(dir)
-	return fmt.Sprintf("%s:%d", strings.TrimSpace(string(boot)), info.Dev), fmt.Sprintf("%s:%s:%s", host, mount, disk.Mounted(mount))
+	point := disk.MountPoint(realPath(dir, maxLinks))
+	return mountID{cmp.Or(strings.TrimSpace(string(boot)), host), fmt.Sprint(info.Dev), fmt.Sprintf("%s:%s:%s", host, point, disk.Mounted(point))}
+}
+
+func (m mountID) String() string { return m.boot + " " + m.device + " " + m.place }
+
+func parseMountID(text string) (m mountID) {
+	m.boot, text, _ = strings.Cut(text, " ")
+	m.device, m.place, _ = strings.Cut(text, " ")
+	return m
+}
+
+// sharesLocks reports whether the two are one mount in one kernel.
+func (m mountID) sharesLocks(other mountID) bool {
+	return m.boot == other.boot && m.device == other.device
 }
 
 // noteView records the mount through which the agent looks for holds, if that may be in doubt.
@@ -44,8 +59,7 @@ func (s *versions) noteView() {
 	if gone(s.pin.Target) || !mayBeView(s.pin.Target) {
 		return
 	}
-	byNumber, byPlace := mountNames(s.pin.Target)
-	link, text := filepath.Join(s.pin.Target, viewLink), byNumber+" "+byPlace
+	link, text := filepath.Join(s.pin.Target, viewLink), mountOf(s.pin.Target).String()
 	if noted, _ := os.Readlink(link); noted != text {
 		fenced, next := state.Fenced(s.pin.Name), link+disk.TempSuffix
 		_ = fenced.Remove(next) // a kill may have left one
@@ -62,8 +76,7 @@ func checkView(path string) error {
 		return nil
 	}
 	noted, _ := os.Readlink(filepath.Join(dir, viewLink))
-	number, place, _ := strings.Cut(noted, " ")
-	if byNumber, byPlace := mountNames(dir); number == byNumber || place == byPlace {
+	if agents, own := parseMountID(noted), mountOf(dir); own.sharesLocks(agents) || own.place == agents.place { // a job may begin before the agent does
 		return nil
 	}
 	return fmt.Errorf("cannot hold %s, because its agent does not work through this mount, and would not see the hold; "+

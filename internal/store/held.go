@@ -17,7 +17,8 @@ import (
 // The lock needs only leave to read, and ends with the job. Whoever removes a version, or sets its times, takes the same lock
 // exclusively. So a job that has the shared lock, and finds the version still at its path, will keep it.
 //
-// A lock lies on an inode, and a repair gives a single file a new one. So the old inode keeps a name in the state folder while it is locked.
+// A lock lies on an inode, and a repair gives a new one to a single file, or to a folder that was emptied.
+// So the old inode keeps a name in the state folder while it is locked.
 
 // heldPrefix begins such a name.
 const heldPrefix = "held-"
@@ -139,6 +140,18 @@ func (h home) keepingHolds(name string, replace func() error) error {
 	}
 	defer release()
 	return replace()
+}
+
+// keepIfHeld is for the empty folder that has been the output until a repair. It reports whether it has kept that for a job's sake.
+func (h home) keepIfHeld(path string, info disk.Info) bool {
+	if !h.isVersion() || h.reserved || !info.Type.IsDir() {
+		return false
+	}
+	release, err := exclude(path)
+	if err == nil {
+		release()
+	}
+	return err != nil && h.fs.Move(path, filepath.Join(h.dir, heldName(info))) == nil
 }
 
 // unlessHeld runs change while no job holds the output, and skips it if one does.

@@ -79,7 +79,7 @@ func (h home) swap() error {
 	} else if exists {
 		defer h.fs.Unprotect(h.out)()
 		defer h.fs.Unprotect(stage)()
-		if err := h.fs.Exchange(stage, h.out); err == nil && h.claimed { // so that no later move is from the stage's name
+		if err := h.keepingHolds("", func() error { return h.fs.Exchange(stage, h.out) }); err == nil && h.claimed { // so that no later move is from the stage's name
 			return disk.Fatal(cmp.Or(h.folder().SyncNames(), h.sortOut(true)))
 		} else if !errors.Is(err, errors.ErrUnsupported) {
 			return err

@@ -65,3 +65,30 @@ func (c *standing) partFrom(idle *standing) error {
 	c.unsaved = c.unsaved || changed
 	return err
 }
+
+// PartAll gives an inode of its own to each file of a copy that has another name, so that no write to the copy reaches any other.
+func (o *Overrides) PartAll(out string) error {
+	defer o.lock()()
+	c, err := o.open(out, Policy{})
+	if c == nil {
+		return err
+	}
+	changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+		if info, _, _ := disk.StatIn(fsys, c.out, name); info.Type != 0 || info.Links <= 1 {
+			return g, nil
+		}
+		info, have, found, err := accessAt(fsys, c.out, name)
+		if !found {
+			return g, err
+		} else if err := c.unshare(name, info, have); err != nil {
+			return g, err
+		}
+		c.dirtied(name)
+		if now, _, _ := disk.StatIn(fsys, c.out, name); g.ID == info.ID {
+			g.ID = now.ID
+		}
+		return g, nil
+	})
+	c.unsaved = c.unsaved || changed
+	return cmp.Or(err, c.save())
+}

@@ -12,11 +12,9 @@
 
 **Tried.** Sparing an emptied tree too, which caused [emptied-beside-hook-stays-empty](emptied-beside-hook-stays-empty.md).
 
-**Left.** In a tree the scrub still restores a file that is missing, whoever took it.
-So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. If the hook then failed, that used to go on without end.
-The agent sees the same when somebody else deletes a file while a hook only reads. To leave the file out would then keep a copy that is not the vault's, and that `mete verify` fails.
-To keep a hard link to each file while the hook runs would save the read, but `gunzip` refuses a file that has a second name.
-A private clone or copy would save it, at up to twice the disk. That was not built, so this is an open issue and no assumption.
-`TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.
+**In a tree** the scrub restores a missing file, whoever took it, since the agent sees the same when somebody else deletes a file while a hook only reads.
+So a hook that unpacked a file in place had it bought again: 601 chunks for 301, a tester saw. A hard link to each file would save the read, but `gunzip` refuses a file that has a second name.
+The agent now keeps the files open while the hook runs, copies those that vanish into the state folder, and repairs the version from there.
+It does that on local disks, for the largest 16,384 files.
 
-**Test.** `TestTheScrubBuysNoFileThatAHookHasConsumed` fails without the fix.
+**Tests.** `TestTheScrubBuysNoFileThatAHookHasConsumed` and `TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` fail without the fixes.
