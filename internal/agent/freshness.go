@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"mete/internal/dataset"
 	"mete/internal/mesh"
 	"mete/internal/source"
 	"mete/internal/status"
@@ -40,13 +37,7 @@ type freshness struct {
 	deferred                atomic.Bool                 // one of those is waiting for its turn
 	settling                atomic.Bool                 // the last look found something other than the release that was begun
 	unswitched              atomic.Pointer[observation] // the release that was begun, until Current leads to it
-	switched                atomic.Pointer[switchedTo]
-}
-
-// switchedTo is the version that Current was last pointed at.
-type switchedTo struct {
-	version
-	files []dataset.File
+	switched                atomic.Pointer[version]     // that Current was last pointed at
 }
 
 // serveStatus answers 'mete status' at the agent's port.
@@ -109,22 +100,12 @@ func (a *agent) behind() string {
 		return status.HasRejected
 	case f.unswitched.Load() != nil:
 		return "it has yet to switch to the new version"
-	case !a.shows(f.switched.Load()):
+	}
+	switch v := a.freshness.switched.Load(); {
+	case v == nil || !a.versions.leadsTo(*v):
 		return "its link " + Current + " no longer leads to the latest version"
+	case !a.inOrder(*v):
+		return "the version in use is damaged, or has yet to be read back"
 	}
 	return ""
-}
-
-// shows reports whether Current leads to a version at this moment. The agent's own checks of that are seconds apart.
-func (a *agent) shows(s *switchedTo) bool {
-	if s == nil {
-		return false
-	}
-	link := filepath.Join(a.versions.dir, Current)
-	want, err := os.Stat(a.versions.path(s.version))
-	if err != nil { // the hook may have consumed a single file
-		return a.versions.current() == s.version && !a.removed(s.version, s.files) && a.hook.took(s.version)
-	}
-	got, err := os.Stat(link)
-	return err == nil && os.SameFile(got, want) && !a.removed(s.version, s.files)
 }

@@ -133,14 +133,14 @@ func copyOpen(from *os.File, folder, name string) error {
 }
 
 // restoreRescued puts back what was rescued from a version. It comes before a job there, which fetches whatever this could not mend.
-func (h *hook) restoreRescued(ctx context.Context, v version, p depot.Policy) {
-	h.open.mu.Lock()
-	defer h.open.mu.Unlock()
-	root := h.versions.path(v)
+func (a *agent) restoreRescued(ctx context.Context, v version, p depot.Policy) {
+	h, root := a.hook, a.versions.path(v)
 	folder := rescuedFolder.In(state.Dir(root))
 	if gone(folder) {
 		return
 	}
+	h.open.mu.Lock()
+	defer h.open.mu.Unlock()
 	r, err := replica.Open(root)
 	if err == nil && r.Published() {
 		err = r.MendFrom(ctx, folder, p)

@@ -8,4 +8,4 @@
 
 **Fix.** The caretaker reads the version in use back, and says that the agent is ready if that is intact.
 
-**Test.** `TestTheVersionInUseIsRepairedAndStaysHeldWhicheverJobRuns` and `TestANodeIsNeitherReadyNorCurrentWhileItsVersionCannotBeRepaired`.
+**Test.** `TestTheVersionInUseIsRepairedAndStaysHeldWhicheverJobRuns` and `TestANodeIsNotReadyWhileItsVersionCannotBeRepaired`.

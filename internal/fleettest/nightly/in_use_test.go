@@ -121,7 +121,7 @@ func TestTheVersionInUseIsRepairedAndStaysHeldWhicheverJobRuns(t *testing.T) {
 	}
 }
 
-func TestANodeIsNeitherReadyNorCurrentWhileItsVersionCannotBeRepaired(t *testing.T) {
+func TestANodeIsNotReadyWhileItsVersionCannotBeRepaired(t *testing.T) {
 	runReleases(t, 1, nil, func(r releaser) {
 		k := r.keeper(r.Peers[0])
 		r.publish("B", "B")
@@ -133,6 +133,16 @@ func TestANodeIsNeitherReadyNorCurrentWhileItsVersionCannotBeRepaired(t *testing
 		})
 		if time.Sleep(time.Minute); r.saysReady() {
 			r.Error("it is ready")
+		}
+	})
+}
+
+func TestANodeThatLacksAFileIsNotCurrent(t *testing.T) {
+	runReleases(t, 1, []string{"--every", "1m"}, func(r releaser) {
+		k := r.keeper(r.Peers[0])
+		r.Must(os.Remove(k.link() + "/large"))
+		if r.awaitFleet(); !k.showsWhole("A") {
+			r.Error("status --wait has succeeded before the repair")
 		}
 	})
 }
