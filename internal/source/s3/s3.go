@@ -39,7 +39,6 @@ const AnonymousEnv = "METE_S3_ANONYMOUS"
 // A Bucket is an object or a prefix in S3, or in a store that speaks like it.
 type Bucket struct {
 	clock       *rest.Clock // sends reads of chunks; the client sends all else through a PatientClient
-	transport   *http.Transport
 	protected   bool
 	atAWS       bool
 	endpoint    string // as in backend.Traits
@@ -113,7 +112,7 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 			"credentials go in AWS_ACCESS_KEY_ID or a file", backend.ErrUnsupported)
 	}
 	at, _ := url.Parse(cmp.Or(aws.ToString(client.Options().BaseEndpoint), "https:"))
-	s := &Bucket{clock: clock, transport: transport, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
+	s := &Bucket{clock: clock, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
 		tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}
 	if s.atAWS = at.Host == "" || rest.AtAWS(at.Hostname()); !s.atAWS {
 		s.endpoint = at.Host
