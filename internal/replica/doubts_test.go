@@ -154,7 +154,6 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		{"quorum", "checksum", twice, 5, 0},
 		{"checksum", "quorum", twice, 5, 0}, // whose pieces were signed, and so read twice
 		{"crash+hash", "crash", 0, 5, 0},
-		{"seal", "checksum", 0, 5, 0},
 		{"crash+weak", "crash", same | waived, 5, 0},
 		// It was read once.
 		{"crash+hash", "crash", twice, 0, 0},
@@ -168,12 +167,15 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		{"crash+weak", "crash", twice | same | waived | whole, 10, 0},
 		{"crash+weak", "crash", twice | same | waived | whole | flipped, 0, 0},
 		{"crash+presumed", "crash", twice | same | waived, 0, 0},
-		{"seal", "crash+hash", twice, 5, 0},
-		{"seal", "checksum", twice, 0, 5},
 		{"seal", "checksum", twice | whole, 10, 0},
 		{"seal", "checksum", twice | whole | flipped, 0, 0},
 		{"seal", "quorum+weak", twice, 0, 0},
 		{"seal", "quorum", twice | whole, 0, 0},
+		// No table has judged it, so it may be of another version, and was never called saved.
+		{"seal", "crash", 0, 0, 0},
+		{"seal", "checksum", 0, 0, 0},
+		{"seal", "crash+hash", twice, 0, 0},
+		{"seal", "checksum", twice, 0, 0},
 		// Its file has failed.
 		{"crash+hash", "crash", whole | flipped, 0, 0}, // as an earlier release left it
 		{"checksum", "quorum", whole | flipped, 0, 0},
