@@ -32,7 +32,10 @@ func (f oneFile) write(name, text string) {
 
 func (f oneFile) stage(flags ...string) *process {
 	f.write("fake ssh", fakeSSH)
-	return f.start("stage", append([]string{"stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--patience", "1h"}, flags...)...)
+	if !slices.Contains(flags, "--hosts") {
+		flags = append([]string{"--hosts", threeHosts}, flags...)
+	}
+	return f.start("stage", append([]string{"stage", f.vault.url("all"), "--out", "copy", "--launcher", "sh 'fake ssh'", "--patience", "1h"}, flags...)...)
 }
 
 func (f oneFile) isOn(hosts ...int) {
