@@ -98,10 +98,11 @@ func (a *agent) carryLocal(to version) error {
 }
 
 // catchUpLocal comes before a switch, since a node may wait for days after carryLocal, in a roll-out.
-// A version that has been in use keeps its own files. The caller calls switched once Current leads to the version.
+// A version that has been in use keeps its own files, unless they came from the present one, as on a canary that has gone back.
+// The caller calls switched once Current leads to the version.
 func (a *agent) catchUpLocal(to version) (switched func(), err error) {
 	var receipt carry.Receipt
-	if a.versions.hasBeenShown(to) {
+	if s := a.versions; s.hasBeenShown(to) && !carry.LastCameFrom(s.path(to), s.path(s.lastInUse())) {
 		err = disk.UnlessFull(carry.NoteGlobs(a.versions.path(to), a.Local))
 	} else if trip, failure := a.tripTo(to); trip == nil {
 		err = failure

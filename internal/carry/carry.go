@@ -63,9 +63,10 @@ func (t Trip) run(replace bool) (r record, err error) {
 	defer disk.RemoveAll(t.FS, folder.Path(staging))
 	outdated := slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return !t.needsCopy(r, name, replace) })
 	deleted := t.deleted(r)
-	if len(outdated)+len(deleted) == 0 {
+	if len(outdated)+len(deleted) == 0 && r.From == filepath.Base(t.From) {
 		return r, nil
 	}
+	r.From = filepath.Base(t.From)
 	copies, err := t.stage(folder.Path(staging), outdated)
 	if r.Coming = copies; err == nil {
 		err = recordNote.WriteIn(folder, r)

@@ -19,6 +19,7 @@ var (
 
 // A record lists the copies that were put in a version, by name.
 type record struct {
+	From  string // the name of the version that the last trip came from
 	Files map[string]file
 	// Coming has the copies that are being renamed into place. After a stop, each name may have that copy or what it had before.
 	Coming map[string]file
@@ -98,6 +99,12 @@ func readRecord(folder state.Folder) (record, error) {
 	}
 	r.Coming = nil
 	return r, err
+}
+
+// LastCameFrom reports whether the last trip to a version came from another.
+func LastCameFrom(to, from string) bool {
+	r, _ := recordNote.Read(to)
+	return r.From == filepath.Base(from)
 }
 
 // A Receipt lists the files of a version that the next one has received. The zero Receipt lists none.

@@ -49,3 +49,24 @@ func TestALocalFileOutlivesItsVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestACanaryThatHasGoneBackCarriesItsLocalFilesAgain(t *testing.T) {
+	runReleases(t, 1, []string{"--local", "*.idx"}, func(r releaser) {
+		p := r.Peers[0]
+		r.publish("B", "B")
+		r.reach("B", p)
+		r.WriteFile("out/p0/current/own.idx", []byte("of B"))
+		r.point("A")
+		r.reach("A", p)
+		for _, name := range []string{"own.idx", "made.idx"} {
+			r.WriteFile("out/p0/current/"+name, []byte("of A"))
+		}
+		r.point("B")
+		r.reach("B", p)
+		for name, want := range map[string]string{"own.idx": "of B", "made.idx": "of A"} {
+			if text, _ := os.ReadFile(filepath.Join(p.Out, "current", name)); string(text) != want {
+				r.Errorf("%s holds %q", name, text)
+			}
+		}
+	})
+}
