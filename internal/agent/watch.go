@@ -225,6 +225,7 @@ func (a *agent) noticed(ctx context.Context, check func() (bool, error)) bool {
 func (a *agent) setWatcher(w *watch.Watcher) {
 	if a.watcher = w; w != nil {
 		a.notifier.tags.Store(nudge.TagsOf(w.Pages()))
+		a.paceChecks(w.Pages())
 	} else {
 		a.notifier.tags.Store(nudge.TagsOf(nil))
 	}

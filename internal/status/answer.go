@@ -5,6 +5,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -100,8 +101,12 @@ func (v *View) chooseRelease(records []peerRecord) {
 // findLatestMove notes the last move of the pointer that any agent is acting on. An agent on an earlier move has a mirror that lags,
 // and is not current however many share that mirror. Where nodes may lie, one node's word cannot say that of the others.
 func (v *View) findLatestMove(records []peerRecord) {
+	i := slices.IndexFunc(records, func(w peerRecord) bool { return v.onJob(&w) })
+	if i < 0 || v.Job.Byzantine {
+		return
+	}
 	for _, w := range records {
-		if r := w.report; r.hasJob() && w.err == nil && !v.Job.Byzantine && r.Postponed == "" && r.Job.Roster == v.Job.Roster {
+		if r := w.report; r.hasJob() && w.err == nil && r.Postponed == "" && r.Job.Roster == v.Job.Roster && r.Dataset == records[i].report.Dataset {
 			v.latestMove = max(v.latestMove, r.Release.Move)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"mete/internal/mesh"
 )
 
@@ -109,15 +111,15 @@ func (w *Watcher) records() []peerRecord {
 	}
 	// One member that may lie must not count for more than one node.
 	for holder, names := range unconfirmed {
-		if len(names) > 1 && holder < len(members) {
-			members[holder].doubt = fmt.Sprintf("it alone knows of %d nodes that do not answer, such as %s", len(names), slices.Min(names))
+		if holder < len(members) {
+			members[holder].doubt = fmt.Sprintf("it alone knows of %s, such as %s", english.Plural(len(names), "silent node", ""), slices.Min(names))
 			for _, name := range names {
 				delete(byName, name)
 			}
 		}
 	}
 	for name, r := range w.roll.answers {
-		if _, listed := byName[name]; !listed && r.left && w.checks == nil {
+		if _, listed := byName[name]; !listed && r.left {
 			r.err = errors.New("it has said goodbye")
 			byName[name] = r
 		}

@@ -73,7 +73,7 @@ func TestTheWaitTheMetricsAndTheAlertsAgreeOnEachFateOfANode(t *testing.T) {
 		}, status.Standings{Current: 4}},
 		"it is killed, and returns at another address": {func(f *fatedFleet) {
 			f.kill()
-			f.Net.Pause(f.last().Name)
+			f.Net.Partition([]string{f.last().Name}, append(f.others().Names(), "elsewhere", "operator")) // so nothing refuses at the old one
 			f.nodes[3] = f.startElsewhere(f.last().Out)
 		}, status.Standings{Current: 4}},
 		"it is cloned while it runs, and is later killed": {func(f *fatedFleet) {

@@ -19,6 +19,30 @@ func TestWaitCanBeRepeated(t *testing.T) {
 	})
 }
 
+func TestWaitCoversAllDatasetsAtOnce(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		config := twoDatasets(f)
+		f.Start("p0", []string{"agent", "--config", config}).AwaitCount("switched", 2)
+		f.Start("operator", []string{"status", "--config", config, "--wait", "3s"}).AwaitExit(0) // each takes two seconds
+	})
+}
+
+func TestWaitsThatMayBeALiarsCostFewListings(t *testing.T) {
+	Run(t, 3, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, operator: append([]string{"--fleet", filepath.Join(all.Dir, "fleet.json")}, all.Followers(1)[0].Proof()[:2]...)}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Peers.Agent("--faults", "byzantine", "--beta", "0.34", "--settle", "0s")
+		f.Peers.AwaitCurrent()
+		for range 20 {
+			f.wait("2500ms").Wait()
+		}
+		if listings := f.Peers[0].Count("nothing has changed"); listings > 10 {
+			f.Errorf("20 waits in under a minute cost an agent %d listings", listings)
+		}
+		f.succeeds(f.wait("150s"), f.Peers)
+	})
+}
+
 func TestWaitCountsANodeThatAwaitsItsDisk(t *testing.T) {
 	notes := os.Getenv("STATE_DIRECTORY")
 	if os.Getenv("TEST_ALONE") == "" { // other tests must not see that variable

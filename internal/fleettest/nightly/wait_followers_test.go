@@ -174,6 +174,23 @@ func TestWaitTellsWhetherAFollowerBehindNATHasLeftAfterOneFault(t *testing.T) {
 	}
 }
 
+func TestAGetThatIsRunAgainReplacesTheOneThatWasKilled(t *testing.T) {
+	Run(t, 1, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: all.Followers(2), operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].Key()}}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Peers.Agent("--settle", "1s")
+		f.last().Get("--linger", "1h").Await(DoneEvent)
+		time.Sleep(20 * time.Second) // in which it introduces itself several times
+		f.Net.Partition(f.nodes.Names(), f.Peers.Names())
+		f.last().Stop()
+		f.Net.Heal()
+		f.wait("10s").AwaitExit(3)
+		f.nodes[0].Out = f.last().Out
+		f.nodes[0].Get("--linger", "20s").AwaitExit(0)
+		f.succeeds(f.wait("30s"), f.Peers)
+	})
+}
+
 // Two of the five members may lie, and only one hears the goodbye.
 func TestOneMemberCanPassOnAGoodbye(t *testing.T) {
 	Run(t, 5, func(all *Fleet) {

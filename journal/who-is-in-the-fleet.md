@@ -1,0 +1,41 @@
+# Who is in the fleet, and who is current
+
+## The problem
+
+Fifteen bugs of `mete status` had one cause: it inferred things. A refused port meant that a node had left. One agent's check of the vault stood for all
+that seemed to read the same mirror. The alerts read the states, while the headline and the wait each had a count of their own.
+
+## The rules
+
+1. A node that is on no roster is in the fleet from its introduction until its goodbye (mesh/roll.go, status/roll.go).
+2. An agent is current only by its own recent check. A wait asks every agent for one (status/checks.go).
+3. `Peer.standing` classifies each node, and the wait, the page, the metrics and the alerts read that.
+
+## Options that were weighed
+
+None of the rejected ones was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What makes a node known? | Every link, as before. A goodbye would then have to reach hundreds of nodes, or leave ghosts behind. | Only an introduction, which goes to about four nodes. The addresses from links remain as places to call. With no roster a node falls back on any peer, so the node of `--join` is on rolls too. |
+| How does it leave? | Tethers, which cannot tell a crash from a stop. | A goodbye. It is kept as an entry, so it outweighs the rolls that missed it. |
+| How is a goodbye proved? | A signature, which needs a chain of up to 8 kB in each entry. | The node introduces itself with a hash, and leaves by revealing the secret behind it. |
+| What links two runs on one folder? | A lasting identity, which would make cloned disks one node. | The next run reveals the last run's secret. If a clone does that for a running node, that node's later introductions outweigh it. |
+| What if a liar asks for checks without end? | Refusing them, as before. The liar then uses up the operator's allowance, and now every agent must grant one. | Checks are put off and merged, so the liar's check serves the operator too. Each request gets a number, so a pending check makes the agent behind only for whoever asked. |
+| What if a member invents followers? | Believing only more members than may lie. A follower has four holders, and 300 may lie. | Silent nodes that one member alone names count as that member. Two members that collude can still invent nodes, as any follower can by introducing itself. |
+
+The first table of fates let two and a half virtual hours pass in each row, and took 35 s a row. It now takes one scrape of an old page and one of a new.
+The day that a node is remembered is tested on bare hosts, with 800 nodes under `-tags full`.
+
+## What it cost
+
+- **Requests.** A wait costs every agent one look, where it cost one agent. For a plain tree of files that is a listing each.
+- **Liars.** Any admitted node can cause ten looks, and then one a minute, or one in up to ten minutes for a large tree. Only viewers and namesakes had the first rate before.
+- **Availability.** A node that is killed or switched off, or whose goodbye nobody hears, fails a wait without `--tolerate` for 25 hours. That was an hour, or no time if its port refused.
+  25 hours lets the next night's wait see a crash.
+- **Time.** An exit takes one more call, and up to 3 s if no holder answers.
+- **Protocol.** Introductions carry a token, and there are two new calls. A follower's folder has a new file, `note-roll`.
+
+## What remains
+
+With plain files, or where nodes may lie, nothing says that one agent's version is later than the others'. So `--tolerate` can cover the one agent whose mirror is ahead.
