@@ -33,3 +33,22 @@ A list of checksums can be older than the files. Bytes that are taken from anoth
 Such a job is marked, the mark reaches its neighbours ahead of any piece, and its facts count only beside a hash or a seal. Its own reads count as before.
 
 A mark for each file would cost less when the list is dropped, but a rename of a million files would then send a million marks to each neighbour.
+
+## No guesses where roots will do
+
+Under a seal the import used to take an unfinished job's file of the same name and size as a guess. That wrote over bytes which a rotation wanted elsewhere, left provisional pieces
+that a restart could not account for, and filled the log with retractions. A fact about another version is now unrelated if it has the job's own kind of root, since the seal finds such bytes wherever they lie.
+
+Dropping every guess was tried by a reviewer, and failed four tests: bytes that were cut differently, or read in part, have no root to be found by. Those remain guesses, and are copied and not linked.
+
+Retractions are joined and searched by offset, but one is still kept for as long as a file has its name. To drop it safely would take a pass over every kept version's log.
+
+## Lent files
+
+`--reuse` hashes each file of a wanted size once. An agent's other datasets are looked at for every release, so there the search by size is bounded at four files for each that is lacking.
+One piece could rule a file out more cheaply, but the seal's table has not come when the import runs.
+
+## The history after a rollback
+
+Comparing only with the current release would have left the canaries of a roll-out with no hints, and a publisher who never switches with hints from the first release alone.
+So a seal gets two changes, if the current release is among the last nine. The format only gains fields.

@@ -1,12 +1,15 @@
 package depot
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/seal"
 	"mete/internal/store"
 )
 
@@ -15,6 +18,7 @@ type Previous struct {
 	files       []dataset.File // the job's
 	sized, same bitset.Set     // those that had the size that they have now, and the version too
 	sizes       map[int]int64  // of the others
+	renamed     map[int]string // the names that some files of packs had
 }
 
 // Size returns that of a file's previous version, or 0 if there is none, and whether the vault says that it is still the same.
@@ -25,6 +29,14 @@ func (p Previous) Size(file int) (size int64, same bool) {
 		return p.files[file].Size, p.same.Has(file)
 	}
 	return p.sizes[file], false
+}
+
+// Name returns that of a file's previous version, if Size has found one.
+func (p Previous) Name(file int) string {
+	if p.sizes == nil {
+		return ""
+	}
+	return cmp.Or(p.renamed[file], p.files[file].Name)
 }
 
 // Shareable reports whether there is a finished copy that all members may see.
@@ -50,14 +62,19 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's
 	}
 	var mu sync.Mutex
-	p, byName := Previous{j.Files, bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]int64{}}, dataset.NewIndex(j.Files)
+	p, byName := Previous{j.Files, bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]int64{}, map[int]string{}}, dataset.NewIndex(j.Files)
+	gone := goneFiles{}
 	compare := func(page *decodedPage) {
 		mu.Lock()
 		defer mu.Unlock()
 		find := byName.Finder()
 		for i := range page.files {
 			was := &page.files[i]
-			if file, ok := find(was.Name); !ok || was.Seal {
+			file, ok := find(was.Name)
+			if j.Rule == job.Seal && j.Layout.HasPacks() && (!ok || !was.Same(j.Files[file])) {
+				gone.add(was)
+			}
+			if !ok || was.Seal {
 				continue
 			} else if was.Size != j.Files[file].Size {
 				p.sizes[file] = was.Size
@@ -73,7 +90,34 @@ func ShareableFiles(out string, j *job.Job) Previous {
 	if old.eachPage(compare) != nil {
 		return Previous{}
 	}
+	for file := 0; file < len(j.Files) && len(gone) > 0 && len(gone) <= mostGone; file++ {
+		f := &j.Files[file]
+		if name, ok := gone[goneKey{f.Size, f.Version}]; ok && j.Layout.Packed(file) && !p.same.Has(file) {
+			p.renamed[file] = name
+			p.sized.Add(file)
+			p.same.Put(file, seal.NamedVersion(*f)) // which is a hash of the bytes
+		}
+	}
 	return p
+}
+
+// goneFiles has the names of a copy's files that the next version lacks. Of several that look alike it has the first in order, so that all peers agree.
+type goneFiles map[goneKey]string
+
+type goneKey struct {
+	size    int64
+	version string
+}
+
+// mostGone bounds the memory for goneFiles. If there are more, none is used.
+const mostGone = 1 << 17
+
+func (g goneFiles) add(f *dataset.File) {
+	if f.Size == 0 || f.Seal || f.Version == "" || len(g) > mostGone {
+		return
+	} else if had, ok := g[goneKey{f.Size, f.Version}]; !ok || f.Name < had {
+		g[goneKey{f.Size, strings.Clone(f.Version)}] = strings.Clone(f.Name)
+	}
 }
 
 // Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.

@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -9,6 +8,7 @@ import (
 	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/seal"
+	"mete/internal/source"
 	"mete/internal/state"
 )
 
@@ -47,17 +47,17 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 func (n Night) GoesOn(stored, j *job.Job) bool {
 	lateSeal := n.Roster == j.Roster && n.Seed == j.Seed && len(stored.SealPages) == 0 && len(j.SealPages) > 0
 	recut := stored.Layout.PieceSize() != j.Layout.PieceSize()
-	same := func(files []dataset.File) bool { return MayBeSameRelease(stored, files, string(j.Selection), recut) }
-	return n.Job == j.ID || !n.Over && (same(j.Files) || j.OwnTop != "" && same(ownFiles(j))) || lateSeal && SameData(stored.Files, j.Files)
+	same := func(stored, j *job.Job) bool { return MayBeSameRelease(stored, j.Files, string(j.Selection), recut) }
+	return n.Job == j.ID || !n.Over && (same(stored, j) || stored.OwnTop+j.OwnTop != "" && same(asRead(stored), asRead(j))) || lateSeal && SameData(stored.Files, j.Files)
 }
 
-// ownFiles returns a job's files as they would be without --canonical.
-func ownFiles(j *job.Job) []dataset.File {
+// asRead returns as much of a job as MayBeSameRelease needs, with its files as they would be without --canonical.
+func asRead(j *job.Job) *job.Job {
 	files := slices.Clone(j.Files)
 	for file := range files {
-		files[file].Object = cmp.Or(j.OwnObject(file), files[file].Object)
+		files[file].Object = job.OwnObject(&files[file], j.OwnTop)
 	}
-	return files
+	return &job.Job{Spec: job.Spec{Files: files, Selection: j.Selection}}
 }
 
 // Note records the night, for NightOf.
@@ -72,7 +72,7 @@ func SameData(a, b []dataset.File) bool {
 }
 
 // MayBeSameData is SameData, but goes by size where two versions cannot be compared. A seal that was
-// made without the vault has versions of its own, and those differ too if its files are recut.
+// made without the vault has versions of its own, and those differ too if its files are recut. --ignore-etags leaves none.
 func MayBeSameData(a, b []dataset.File, recut bool) bool {
 	same := func(f, g dataset.File) bool { return mayBeSameFile(f, g, recut) }
 	return listsAll(a, b, same) && listsAll(b, a, same)
@@ -81,7 +81,7 @@ func MayBeSameData(a, b []dataset.File, recut bool) bool {
 func mayBeSameFile(f, g dataset.File, recut bool) bool {
 	one, other := seal.NamedVersion(f), seal.NamedVersion(g)
 	untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal may have no times of writing
-	return f.Same(g) || untimed || facts.Relabelled(f, g) || facts.Relabelled(g, f) || f.Size == g.Size && (one != other || one && recut)
+	return f.Same(g) || untimed || facts.Relabelled(f, g) || facts.Relabelled(g, f) || f.Size == g.Size && (one != other || one && recut || source.AnyVersion(f) != source.AnyVersion(g))
 }
 
 // MayBeSameRelease is MayBeSameData for a job and the files of the selection that has this ID.

@@ -18,13 +18,14 @@ type Marks struct {
 	Exposed bool // some peer may have read pieces only once, over a path that it distrusts
 	Guessed bool // some peer has taken pieces from another file, version or folder, on the word of their checksum alone
 	Risky   bool // this peer has taken pieces from quorums that rested on the reader orders
+	Open    bool // some peer may have taken pieces on the word of a node that is on no roster
 }
 
-func (m *Marks) flags() []*bool { return []*bool{&m.Exposed, &m.Guessed, &m.Risky} }
+func (m *Marks) flags() []*bool { return []*bool{&m.Exposed, &m.Guessed, &m.Risky, &m.Open} }
 
 // Or returns the marks that either has.
 func (m Marks) Or(other Marks) Marks {
-	return Marks{m.Exposed || other.Exposed, m.Guessed || other.Guessed, m.Risky || other.Risky}
+	return Marks{m.Exposed || other.Exposed, m.Guessed || other.Guessed, m.Risky || other.Risky, m.Open || other.Open}
 }
 
 // A Judgement names the terms for which a journal's pieces were judged.
@@ -67,10 +68,10 @@ func NoteJudged(s *store.Store, terms Judgement, m Marks) {
 // Judged returns the latest terms that NoteJudged has recorded, which are zero if there are none, and all the marks.
 func Judged(records [][]byte) (terms Judgement, m Marks) {
 	for _, record := range records {
-		if rest, ok := bytes.CutPrefix(record, []byte{judgedRecord}); ok && len(rest) == len(terms)+len(m.flags()) {
+		if rest, ok := bytes.CutPrefix(record, []byte{judgedRecord}); ok && len(rest) > len(terms) {
 			terms = Judgement(rest)
 			for n, flag := range m.flags() {
-				*flag = *flag || rest[len(terms)+n] != 0
+				*flag = *flag || len(terms)+n < len(rest) && rest[len(terms)+n] != 0 // an earlier release had fewer
 			}
 		}
 	}

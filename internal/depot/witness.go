@@ -44,7 +44,7 @@ type settle struct {
 
 // Evidence returns what all the evidence of a job has in common.
 func Evidence(j *job.Job, p Policy) facts.Evidence {
-	return facts.Evidence{Job: facts.IDOf(j.ID), Seal: facts.SealOf(j), Origin: facts.Origin{Host: p.Host, Mount: p.Mount.ID}}
+	return facts.Evidence{Job: facts.IDOf(j.ID), Seal: facts.SealOf(j), Origin: facts.Origin{Host: p.Host, Mount: p.Mount.ID, OwnTop: j.OwnTop}}
 }
 
 // Witness has the depot keep facts from now on. They are durable before the journal calls their pieces settled.
@@ -86,6 +86,8 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 	}
 	if kind != facts.Read {
 		why.Mirrored, why.Forgeable = (j.Mirrored || marks.Guessed) && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
+		why.Rostered = facts.Credulous(j) && !facts.TakesAnyWord(j) && !marks.Open
+		why.Forgeable = why.Forgeable || kind == facts.Told && !why.Rostered
 		why.Guessed = marks.Guessed && hashed && kind == facts.Told
 	}
 	if kind == facts.Voted || kind == facts.Unopposed {

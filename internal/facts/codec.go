@@ -125,10 +125,13 @@ func (c *coder) file(f, previous *dataset.File) {
 func (c *coder) evidence(e *Evidence) {
 	number(c, &e.At)
 	number(c, &e.Kind)
-	mounted := e.Mount != 0
-	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final, &e.ExactReads, &mounted)
+	mounted, renamed := e.Mount != 0, e.OwnTop != ""
+	c.flags(&e.OrdersKnown, &e.SeedUnproven, &e.Guarded, &e.Exposed, &e.Twice, &e.Partial, &e.Unpinned, &e.Guessed, &e.Mirrored, &e.Forgeable, &e.Final, &e.ExactReads, &mounted, &renamed, &e.Rostered)
 	if mounted {
 		number(c, &e.Mount)
+	}
+	if renamed {
+		c.text(&e.OwnTop, "")
 	}
 	number(c, &e.Job)
 	number(c, &e.Seal)

@@ -155,13 +155,17 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 	}
 	files := c.judge.job.Files
 	names, wide := dataset.NewIndex(files), 0
+	var kept []Retraction
 	for _, r := range slices.Backward(c.was.Retractions) {
 		if r.File == nil {
 			wide++
 		}
 		if keepBase || r.File == nil && wide <= keptWide || r.File != nil && names.Has(r.File.Name) {
-			next.frames = append(retractionFrame(r), next.frames...)
+			kept = append(kept, r)
 		}
+	}
+	for _, r := range slices.Backward(kept) {
+		next.frames = append(next.frames, retractionFrame(r)...)
 	}
 	const run = 256 // files
 	for done := range background.Ahead((len(files)+run-1)/run, func(n int, done concluded) concluded {

@@ -108,13 +108,15 @@ func (j *Judge) displace(file int, facts []Fact, extents []int64, read ReadFunc,
 			continue
 		}
 		had := len(facts)
-		if facts = append(facts, j.Derive(whole, named)...); len(others) == 0 {
-			continue
-		}
-		retractions = append(retractions, Retraction{Why: Displaced, At: at, File: is, Off: whole.Off, Len: whole.Len})
+		facts = append(facts, j.Derive(whole, named)...)
 		for _, n := range others {
 			belied[n] = true
 		}
+		// A restated read counts only beside a proof of its bytes, and it is the proof that a retraction must take back.
+		if !slices.ContainsFunc(others, func(n int) bool { return !isRestated(facts[n]) }) {
+			continue
+		}
+		retractions = appendRetraction(retractions, Retraction{Why: Displaced, At: at, File: is, Off: whole.Off, Len: whole.Len})
 		for _, n := range around[extent] {
 			renewed[n] = true
 		}

@@ -95,6 +95,8 @@ type Evidence struct {
 	Mirrored bool
 	// Forgeable means that the evidence was tied to the bytes by a hash that a liar can forge.
 	Forgeable bool
+	// Rostered means that only members of a roster can have been the source of the bytes, so no follower has forged them.
+	Rostered bool
 	// Final means that a job has finished with these bytes. No later failure of a checksum or a seal speaks against them.
 	Final bool
 }
@@ -107,6 +109,8 @@ type Origin struct {
 	Listed int64
 	// Mount is the ID of the job's dataset.Mount.
 	Mount uint64
+	// OwnTop is as in job.Spec.
+	OwnTop string
 }
 
 // A Reader is a member of a roster. The zero value names nobody.
@@ -114,6 +118,9 @@ type Reader struct {
 	Name string
 	Key  uint64 // as in job.Spec.Keys, or zero if it is unknown
 }
+
+// FirstOwner is the Reader in the records of releases that named none. Such a read is that of the first member to run on its disk.
+var FirstOwner = Reader{Name: "\x00first owner"}
 
 // An ID is the start of a hash.
 type ID uint64

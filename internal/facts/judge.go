@@ -48,9 +48,9 @@ type Verdict struct {
 	Guess bool
 	// ByHash means that only the job's hash has led to the bytes. If that is stale, they are not those of the file's version.
 	ByHash bool
-	// Exposed and Risky say what the job's own evidence inherits from settled bytes: a single read over a
-	// distrusted path, and a quorum that rested on the reader orders.
-	Exposed, Risky bool
+	// Exposed, Risky and Open say what the job's own evidence inherits from settled bytes: a single read over a
+	// distrusted path, a quorum that rested on the reader orders, and the word of a node that may have been on no roster.
+	Exposed, Risky, Open bool
 	// Sum is an earlier job's checksum, which could bear quarantined bytes out.
 	Sum dataset.Checksum
 	// Disputed means that all that is against the bytes is the failure of a hash that the operator gave.
@@ -65,19 +65,24 @@ type Judge struct {
 	Terms
 	job    *job.Job
 	seal   ID
-	byName map[string][]Retraction
+	byName map[string]*named
 	wide   []Retraction // those that may cover any file
 }
 
 // NewJudge returns the Judge for a job.
 func NewJudge(j *job.Job, t Terms, retractions []Retraction) *Judge {
-	judge := &Judge{Terms: t, job: j, seal: SealOf(j), byName: map[string][]Retraction{}}
+	judge := &Judge{Terms: t, job: j, seal: SealOf(j), byName: map[string]*named{}}
 	for _, r := range retractions {
 		if r.File == nil || r.Why == Contradicted {
 			judge.wide = append(judge.wide, r)
-		} else {
-			judge.byName[r.File.Name] = append(judge.byName[r.File.Name], r)
+			continue
+		} else if judge.byName[r.File.Name] == nil {
+			judge.byName[r.File.Name] = new(named)
 		}
+		judge.byName[r.File.Name].add(r)
+	}
+	for _, n := range judge.byName {
+		n.index()
 	}
 	return judge
 }
@@ -87,6 +92,16 @@ func Signs(j *job.Job) bool { return j.Rule.Signed() && j.Liars > 0 }
 
 // Credulous reports whether a job takes any one member's word.
 func Credulous(j *job.Job) bool { return j.Rule == job.Crash || j.Rule.Signed() && j.Liars == 0 }
+
+// TakesAnyWord reports whether a job takes the word of nodes that are on no roster.
+func TakesAnyWord(j *job.Job) bool {
+	return Credulous(j) && (j.Seats || !j.Declaration.Byzantine && len(j.Keys) > j.Peers)
+}
+
+// Doubts reports whether a job must reckon with a liar who could have forged some evidence.
+func Doubts(j *job.Job, why *Evidence) bool {
+	return why.Forgeable && (!Credulous(j) || j.Declaration.Byzantine && !j.Seats && !why.Rostered)
+}
 
 // AwaitsHash reports whether a job can hold pieces of a file as provisional, until the file's hash settles them.
 func AwaitsHash(j *job.Job, file int) bool { return Signs(j) && !j.ByQuorum(file) }
@@ -118,7 +133,7 @@ func (j *Judge) Judge(file int, facts []Fact, failed ...Retraction) Verdict {
 
 func (v Verdict) outranks(other Verdict) bool {
 	rank := func(v Verdict) (n int) {
-		for _, good := range []bool{!v.Doubted, !v.Guess, v.Confirmed, !v.Risky, !v.Exposed, v.Disputed || v.OtherHost != ""} {
+		for _, good := range []bool{!v.Doubted, !v.Guess, v.Confirmed, !v.Risky, !v.Exposed, !v.Open, v.Disputed || v.OtherHost != ""} {
 			if n *= 2; good {
 				n++
 			}
@@ -140,7 +155,7 @@ func (j *Judge) gather(file int, facts []Fact) (c checks) {
 	want := j.job.Files[file].Checksum
 	for _, f := range facts {
 		sum := f.File.Checksum
-		if f.Why.Kind != Summed && f.Why.Kind != Sealed || j.void(f) || f.Why.Forgeable && !Credulous(j.job) {
+		if f.Why.Kind != Summed && f.Why.Kind != Sealed || j.void(f) || Doubts(j.job, f.Why) {
 			continue
 		}
 		rel := j.relate(file, f)
@@ -169,7 +184,7 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		}
 		return v
 	}
-	enough := j.suffices(why)
+	enough := j.suffices(why) && (!Doubts(j.job, why) || Proves(j.job.Files[file].Checksum))
 	v.Own = why.Kind == Read && (j.isOwnVote(why) && rel >= changed || j.isSelf(why.Reader) && c.proved)
 	if c.proved { // the direct rule still wants a read
 		if why.Kind == Read || j.job.Rule != job.Direct {
@@ -183,10 +198,14 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		return Verdict{OtherHost: why.Host}
 	case d.disputed && !d.jobChecks:
 		return Verdict{Disputed: enough}
+	case enough && d.changed && j.readsAlone() && f.File.Checksum.Trusted() && Proves(j.job.Files[file].Checksum):
+		// Either the first hash was a slip or the file has changed. If the new hash fails, only these bytes are read again.
+		return Verdict{Standing: Quarantined, Sum: j.job.Files[file].Checksum}
 	case enough && j.bears(file, d):
 		v.Standing, v.Doubted, v.Guess = Settled, d.any(), d.guess
 		v.Confirmed = why.Kind != Read || c.matched
 		v.Exposed, v.Risky = why.Exposed && why.Guarded && !c.checked, why.Risk > 0 || why.OrdersKnown
+		v.Open = why.Kind != Read && why.Forgeable && !why.Rostered
 		return v
 	case enough && why.Partial && d.once && !d.failed && !d.changed && !d.guess:
 		return Verdict{Standing: FirstRead}
@@ -287,6 +306,9 @@ func (j *Judge) doubts(file int, f Fact, rel relation, c checks, failed []Retrac
 	d.disputed = d.disputed && !d.failed
 	return d
 }
+
+// readsAlone reports whether this peer reads all that it lacks from the vault, so that no other waits for the pieces that it holds back.
+func (j *Judge) readsAlone() bool { return j.job.Rule == job.Direct || j.job.Alone() }
 
 // bears reports whether the job may settle bytes in spite of doubts: its checksum must catch any that are wrong, before a signature would spread them.
 func (j *Judge) bears(file int, d doubts) bool {

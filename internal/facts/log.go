@@ -126,7 +126,7 @@ func scan(folder state.Folder, names [2]state.Name, visit func([]Fact)) (s Summa
 			at, _ := binary.Uvarint(record[1:])
 			s.Compacted = record[0] == compactedRecord && name == names[0]
 			if record[0] == retractionRecord {
-				s.Retractions, at = append(s.Retractions, decodeRetraction(record[1:])), at+1
+				s.Retractions, at = appendRetraction(s.Retractions, decodeRetraction(record[1:])), at+1
 			} else if record[0] == factsRecord && visit != nil {
 				facts.add(record[1:])
 			}

@@ -37,7 +37,7 @@ func scanAll(t testing.TB, l *Log) (all []Fact, s Summary) {
 }
 
 func manyFacts(n int) (all []Fact) {
-	why := &Evidence{Kind: Voted, At: 3, Job: 1 << 63, Seal: 7, Origin: Origin{"vault", 1e9, 7}, Reader: Reader{"p0", 5}, Liars: 0.3, Risk: 1e-9, Guarded: true, Final: true}
+	why := &Evidence{Kind: Voted, At: 3, Job: 1 << 63, Seal: 7, Origin: Origin{"vault", 1e9, 7, "/mirror/"}, Reader: Reader{"p0", 5}, Liars: 0.3, Risk: 1e-9, Guarded: true, Final: true}
 	for i := range n {
 		name := fmt.Sprint("folder/", i)
 		file := Key(dataset.File{Name: name, Object: "/data/" + name, Size: 100, Version: fmt.Sprint(i * i), ModTime: int64(-i), Written: 4, Timed: true,

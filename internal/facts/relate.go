@@ -7,6 +7,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/seal"
 	"mete/internal/source"
 )
 
@@ -47,6 +48,8 @@ func (j *Judge) relate(file int, f Fact) relation {
 	// A file that keeps its name and its hash under a new version may have a stale hash, which only a read would show.
 	case Proves(want) && had == want && (!named || madeBySeal(f) || Relabelled(was, is)):
 		return tied
+	case IsRoot(j.job, file, f) && j.Replaced(file, f): // the seal finds any bytes that have stayed by that root
+		return unrelated
 	case j.seal != 0 || named && madeBySeal(f) && Proves(want) && had.Algorithm() != want.Algorithm():
 		return guessed
 	case named && was.Object == "" && was.Version == is.Version && want.Known() && !want.Presumed(): // release d013375 named no objects
@@ -55,12 +58,19 @@ func (j *Judge) relate(file int, f Fact) relation {
 	return unrelated
 }
 
+// Replaced reports whether a fact is about another version than a file of a sealed job has, where the two versions can be compared.
+func (j *Judge) Replaced(file int, f Fact) bool {
+	was, is := f.File, &j.job.Files[file]
+	bySeal := seal.NamedVersion(*is)
+	return j.job.Rule == job.Seal && was.Version != is.Version && seal.NamedVersion(*was) == bySeal && (was.Object == is.Object || bySeal) && !Relabelled(*was, *is)
+}
+
 func (j *Judge) sameVersion(file int, f Fact) bool {
 	is := j.job.Files[file]
 	if !j.Mount.Covers(f.Why.Mount, f.Why.Listed) {
 		return false
-	} else if own := j.job.OwnObject(file); own != "" && f.File.Object == own && f.Why.Host == j.Host { // --canonical has only given it another name
-		is.Object = own
+	} else if f.File.Object != is.Object && f.Why.Host == j.Host && job.OwnObject(f.File, f.Why.OwnTop) == job.OwnObject(&is, j.job.OwnTop) { // --canonical has only given it another name
+		is.Object = f.File.Object
 	}
 	return f.File.Same(is)
 }
@@ -128,24 +138,22 @@ func (j *Judge) Unchallenged(f Fact) bool {
 // void reports whether a fact has been taken back, so that it supports nothing.
 func (j *Judge) void(f Fact) bool {
 	why := f.Why
-	for _, list := range [...][]Retraction{j.wide, j.byName[f.File.Name]} {
-		for _, r := range list {
-			covered := why.At <= r.At && r.overlaps(f)
-			switch r.Why {
-			case Misread:
-				covered = covered && (why.Kind == Read || why.Kind == Unopposed)
-			case Forgotten:
-				covered = covered && why.Partial
-			case Refuted:
-				covered = covered && (why.Job == r.Job || r.Job == 0 || !why.Final) && (why.Kind == Voted || why.Kind == Unopposed)
-			case Contradicted: // the vault's word stands, but not in the very file, which may have changed since
-				covered = !why.Final && why.Seal != 0 && (covered || why.Seal == r.Seal && (why.Kind == Sealed || r.overlaps(f)))
-			case Outvoted, SumFailed, HashFailed: // see failures
-				covered = false
-			}
-			if covered {
-				return true
-			}
+	for r := range j.around(&f, j.wide) {
+		covered := why.At <= r.At && r.overlaps(f)
+		switch r.Why {
+		case Misread:
+			covered = covered && (why.Kind == Read || why.Kind == Unopposed)
+		case Forgotten:
+			covered = covered && why.Partial
+		case Refuted:
+			covered = covered && (why.Job == r.Job || r.Job == 0 || !why.Final) && (why.Kind == Voted || why.Kind == Unopposed)
+		case Contradicted: // the vault's word stands, but not in the very file, which may have changed since
+			covered = !why.Final && why.Seal != 0 && (covered || why.Seal == r.Seal && (why.Kind == Sealed || r.overlaps(f)))
+		case Outvoted, SumFailed, HashFailed: // see failures
+			covered = false
+		}
+		if covered {
+			return true
 		}
 	}
 	return false
@@ -154,12 +162,10 @@ func (j *Judge) void(f Fact) bool {
 // failures yields the failed checksums that speak against a fact. A weak checksum does not if the operator has waived those.
 func (j *Judge) failures(f Fact, more []Retraction) iter.Seq[Retraction] {
 	return func(yield func(Retraction) bool) {
-		for _, list := range [...][]Retraction{j.byName[f.File.Name], more} {
-			for _, r := range list {
-				failed := (r.Why == SumFailed || r.Why == HashFailed) && !f.Why.Final && r.overlaps(f)
-				if failed && (r.File.Checksum.Trusted() || !j.SumsWaived) && !yield(r) {
-					return
-				}
+		for r := range j.around(&f, more) {
+			failed := (r.Why == SumFailed || r.Why == HashFailed) && !f.Why.Final && r.overlaps(f)
+			if failed && (r.File.Checksum.Trusted() || !j.SumsWaived) && !yield(*r) {
+				return
 			}
 		}
 	}
@@ -173,6 +179,8 @@ func Restated(j *job.Job, file int, read Fact) Fact {
 	read.File, read.Why = Key(j.Files[file]), &why
 	return read
 }
+
+func isRestated(f Fact) bool { return f.Why.Kind == Read && f.Why.Unpinned && f.Why.Guessed }
 
 // Overruled reports whether a fact is only one read or one peer's word, where a job has finished with other bytes. others are facts that do not name its bytes.
 func (j *Judge) Overruled(file int, f Fact, others []Fact) bool {

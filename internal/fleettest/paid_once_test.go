@@ -2,6 +2,7 @@ package fleettest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"flag"
 	"fmt"
@@ -55,6 +56,7 @@ var declarations = [][]string{
 type terms struct {
 	level, members, sealPiece int
 	proof                     proof
+	marked                    bool // it has hashes, and some peer may have taken bytes by those alone
 }
 
 // A holding is how a peer came by a chunk that its disk has.
@@ -81,7 +83,7 @@ func (h *holding) owed(now terms) bool {
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
 		switch {
-		case h.renamed && now.proof == noProof:
+		case (h.renamed || was.marked && !h.own) && now.proof == noProof:
 			return false
 		case now.level < 2 && now.proof >= vaultsSeal:
 			return true
@@ -109,6 +111,14 @@ type sequence struct {
 	// unversioned says that some files were last known by a seal's versions or by other names, and byHash that a run then took
 	// them up by their hashes. Until that run is done, they are good for no run that lacks the hashes.
 	unversioned, byHash bool
+
+	// more draws rotations, stale lists, --reuse and early restarts. It is nil in the sequences that were recorded without those.
+	more *rand.Rand
+	// lent is the content that this run's --reuse folder has, and stale the one for which its list has an old hash.
+	lent, stale string
+	list        string // the last list of hashes, if the last run had it
+	marked      bool   // see terms
+	rotated     bool
 }
 
 func (s *sequence) put(name string, chunks int) {
@@ -134,16 +144,29 @@ func (s *sequence) served(peer, file string, nth int64) {
 	defer s.mu.Unlock()
 	id := chunkID{s.files[file], int(nth)}
 	h := s.holding(peer, id)
-	if h.owed(s.now) && !(s.byHash && s.now.proof != hashes) {
+	lent := id.content == s.lent && s.now.level < 2 && s.now.proof != noProof
+	if id.content != s.stale && (lent || h.owed(s.now) && !(s.byHash && s.now.proof != hashes)) {
 		s.again[peer] = append(s.again[peer], id)
 		s.Logf("%s buys %v again: %+v", peer, id, []any{h.paid, h.readBy, h.savedBy})
 	}
 	h.served, h.paid, h.own, h.readBy = time.Now(), false, false, s.now
 }
 
+// draws reports whether something that has a chance of one in n is to happen.
+func (s *sequence) draws(n int) bool { return s.more != nil && s.more.IntN(n) == 0 }
+
 // change makes one change to the fleet, the data or a disk.
-func (s *sequence) change() {
+func (s *sequence) change(last bool) {
 	name := s.names()[s.IntN(len(s.files))]
+	if !s.rotated && s.draws(4) { // a second rotation would give a name its old hash under a new version, which may be stale
+		s.rotate()
+		return
+	} else if s.list != "" && !last && s.draws(2) {
+		s.Log("changing", name, "but not the list")
+		s.put(name, s.sizes[s.files[name]])
+		s.now.proof, s.stale = hashes, s.files[name]
+		return
+	}
 	switch s.IntN(6) {
 	case 0:
 		added := fmt.Sprint("p", len(s.members))
@@ -162,12 +185,26 @@ func (s *sequence) change() {
 
 // rename gives a file a name that sorts next to its old one. Only a manifest of one kind, before and after, shows it to be the same.
 func (s *sequence) rename(name string) {
-	s.Log("renaming", name)
+	s.move(name, name+"x")
+}
+
+// rotate has the last two files, which are of one size, take each other's names.
+func (s *sequence) rotate() {
+	names := s.names()
+	one, other := names[len(names)-2], names[len(names)-1]
+	s.move(one, "spare")
+	s.move(other, one)
+	s.move("spare", other)
+	s.rotated = true
+}
+
+func (s *sequence) move(name, to string) {
+	s.Log("renaming", name, "to", to)
 	s.unversioned = true
 	content := s.files[name]
-	s.Must(os.Rename(filepath.Join(s.Dir, DataName, name), filepath.Join(s.Dir, DataName, name+"x")))
+	s.Must(os.Rename(filepath.Join(s.Dir, DataName, name), filepath.Join(s.Dir, DataName, to)))
 	delete(s.files, name)
-	s.files[name+"x"] = content
+	s.files[to] = content
 	for _, disk := range s.disks {
 		for id, h := range disk {
 			if id.content == content {
@@ -205,13 +242,25 @@ func (s *sequence) damage(p *Peer, content string) {
 // flags makes the manifest of the next run.
 func (s *sequence) flags() []string {
 	flags := slices.Concat(declarations[s.now.level], stay)
+	if s.lent = ""; s.stale == "" && s.draws(4) {
+		name := s.names()[s.more.IntN(len(s.files))]
+		s.Log("lending", name)
+		s.lent = s.files[name]
+		s.Must(os.RemoveAll(filepath.Join(s.Dir, "lent")))
+		s.WriteFile("lent/moved/"+name, Chunks(s.sizes[s.lent], s.lent))
+		flags = append(flags, "--reuse", filepath.Join(s.Dir, "lent"))
+	}
+	if s.stale == "" {
+		s.list = ""
+	}
 	switch data := filepath.Join(s.Dir, DataName); s.now.proof {
 	case hashes:
 		var list strings.Builder
 		s.Must(EachFile(data, func(name string, data []byte) {
 			fmt.Fprintf(&list, "%x  %s\n", sha256.Sum256(data), filepath.Base(name))
 		}))
-		return append(flags, "--checksums", s.WriteFile("sums", []byte(list.String())))
+		s.list = cmp.Or(s.list, list.String())
+		return append(flags, "--checksums", s.WriteFile("sums", []byte(s.list)))
 	case vaultsSeal, ownSeal:
 		seal := filepath.Join(s.Dir, "seal")
 		command := []string{"seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(s.now.sealPiece * ChunkSize)}
@@ -299,8 +348,13 @@ func (s *sequence) noteDurable(p *Peer) {
 // run starts every member on new terms, and stops them all. Only the last is sure to finish.
 func (s *sequence) run(first, last bool) {
 	s.now = terms{level: []int{0, 0, 1, 1, 2}[s.IntN(5)], proof: proof(s.IntN(4)), sealPiece: 2 + s.IntN(3)}
-	if !first {
-		s.change()
+	if s.stale != "" { // the list is renewed, as the failure advises
+		for _, disk := range s.disks {
+			maps.DeleteFunc(disk, func(id chunkID, _ *holding) bool { return id.content == s.stale })
+		}
+		s.now.proof, s.stale = hashes, ""
+	} else if !first {
+		s.change(last)
 	}
 	s.now.members = len(s.members)
 	if s.now.level == 1 && s.now.proof == noProof && s.now.members < 3 { // no quorum fits, so each reads all
@@ -309,9 +363,15 @@ func (s *sequence) run(first, last bool) {
 	s.byHash, s.unversioned = s.byHash || s.unversioned && s.now.proof == hashes, s.unversioned || s.now.proof == ownSeal
 	how := ending(s.IntN(3))
 	s.Logf("run %+v, ending %d", s.now, how)
-	s.members.Get(s.flags()...)
+	flags := s.flags()
+	s.marked = s.marked || s.now.proof == hashes && (s.byHash || s.lent != "")
+	if s.now.marked = s.marked && s.now.proof == hashes; s.draws(3) { // alone, a member has little or none of a seal's table
+		s.members[0].Get(flags...).Await(`"event":"start"`)
+		s.stop(s.members[0], how)
+	}
+	s.members.Get(flags...)
 	s.members.Await(`"event":"start"`)
-	if time.Sleep(time.Duration(s.IntN(9000)) * time.Millisecond); last || s.IntN(6) == 0 {
+	if time.Sleep(time.Duration(s.IntN(9000)) * time.Millisecond); last || s.IntN(6) == 0 && s.stale == "" {
 		s.members.AwaitDone()
 		defer func() { s.byHash, s.unversioned = false, s.now.proof == ownSeal }()
 	}
@@ -342,6 +402,9 @@ func (s *sequence) play() {
 	for n, chunks := range []int{200, 1, 1, 130, 45} {
 		s.put(string(rune('a'+n)), chunks)
 	}
+	if s.more != nil {
+		s.put("f", 45)
+	}
 	const runs = 4
 	for run := range runs {
 		s.run(run == 0, run == runs-1)
@@ -353,7 +416,11 @@ func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			testsize.Sample(t, 3)
-			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
+			Run(t, 2+seed%2, func(f *Fleet) {
+				s := newSequence(f, seed)
+				s.more = rand.New(rand.NewPCG(uint64(seed), 1))
+				s.play()
+			})
 		})
 	}
 }

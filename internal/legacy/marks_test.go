@@ -183,7 +183,7 @@ func TestEachOldMarkBecomesTheEvidenceThatItShows(t *testing.T) {
 		{"a read in a folder that names nobody", nil, func(s *oldState) {
 			s.journal(awaited, s.read(), s.settled())
 			check(s, s.folder.Remove(state.Reader))
-		}, "read"},
+		}, "read by " + facts.FirstOwner.Name},
 		{"a read that was taken back", nil, func(s *oldState) {
 			s.journal(awaited, s.read(), s.settled(), entry("rpr\x00", make([]byte, hashSize)), awaited)
 		}, unsure},

@@ -9,6 +9,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
+	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/state"
 	"mete/internal/store"
@@ -35,12 +36,14 @@ func noteConverted(home state.Folder, records []record) error {
 	return disk.UnlessFull(home.WriteMemo(state.Converted, state.Memo{Body: keys}))
 }
 
-// readReader returns the member that made a job's reads, if release a45b5564 has noted it. That release kept one note for all of an output's
+// readReader returns the member that made a job's reads, as release a45b5564 has noted it. That release kept one note for all of an output's
 // jobs, or an agent's versions, and replaced it when another member was given the disk. It then dropped the reads of the job at work, and of no other.
 func readReader(home state.Folder, r record) (string, error) {
 	locked, note := home.Locked(), state.Bytes(state.Reader)
 	name, err := note.ReadIfAny(locked.Out)
-	if name == nil || r.inPlace && locked.Out == home.Out {
+	if name == nil {
+		return facts.FirstOwner.Name, err
+	} else if r.inPlace && locked.Out == home.Out {
 		return string(name), err
 	}
 	noted, err := note.Written(locked.Out)

@@ -69,7 +69,7 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 func baseOpener(base string, j *job.Job, shareable depot.Previous, drafter *draft.Drafter) func(file int) (exchange.File, int64, error) {
 	top, unlocated := state.Locate(base)
 	return func(file int) (exchange.File, int64, error) {
-		name := j.Files[file].Name
+		name := shareable.Name(file)
 		size, _ := shareable.Size(file)
 		if source, ok := drafter.Source(file); ok && shareable.Shareable() && !j.Layout.Packed(file) {
 			name, size = source.Name, source.Size

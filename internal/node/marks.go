@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mete/internal/depot"
+	"mete/internal/facts"
 	"mete/internal/mesh"
 	"mete/internal/wire"
 )
@@ -20,6 +21,8 @@ var (
 	readOnce = mark{}
 	// guessed: the pieces were taken from a file of another name, version or folder; see depot.Marks.
 	guessed = mark{'g', 'u', 'e', 's', 's', 'e', 'd'}
+	// hearsay: the pieces may rest on the word of a node that is on no roster.
+	hearsay = mark{'h', 'e', 'a', 'r', 's', 'a', 'y'}
 )
 
 // setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
@@ -35,6 +38,12 @@ func (n *Node) setMarks(complete bool) {
 	}
 	if n.depot.Marks().Guessed {
 		n.marks = append(n.marks, guessed)
+	}
+	if facts.TakesAnyWord(n.job) && !complete {
+		n.depot.Mark(depot.Marks{Open: true})
+	}
+	if n.depot.Marks().Open {
+		n.marks = append(n.marks, hearsay)
 	}
 }
 
@@ -61,7 +70,7 @@ func (n *Node) tellMarks(l *mesh.Link) {
 
 // hearMark takes another peer's mark, and passes it on.
 func (n *Node) hearMark(m mark) {
-	if m != guessed {
+	if m != guessed && m != hearsay {
 		m = readOnce
 	}
 	n.mu.Lock()
@@ -70,7 +79,7 @@ func (n *Node) hearMark(m mark) {
 		return
 	}
 	n.marks = append(n.marks, m)
-	n.depot.Mark(depot.Marks{Exposed: m == readOnce, Guessed: m == guessed})
+	n.depot.Mark(depot.Marks{Exposed: m == readOnce, Guessed: m == guessed, Open: m == hearsay})
 	n.heedMarks()
 	for _, l := range n.links {
 		n.tellMarks(l)

@@ -26,6 +26,7 @@ type earlier struct {
 	sealed []byte
 	damage error // why there is no seal
 	before *seal.Before
+	inUse  *seal.Before // see readInUse
 	mounts []string
 
 	// The rest is only for the release of the same name.
@@ -77,9 +78,24 @@ func (r *Repository) readEarlierOf(ctx context.Context, s *state, name string) (
 		e.before, e.pieceSize, e.files = own.Before, own.PieceSize(), own.Files()
 	default:
 		e.before, _ = seal.ParseBefore(e.sealed) // or else the next release only lacks a history
+		e.inUse = r.readInUse(ctx, s)
 	}
 	e.mounts, _ = seal.MountsOf(e.sealed) // which fails only where the rest has
 	return e, nil
+}
+
+// mostUnused bounds the releases since the current one for which readInUse is worth its cost: each file that differs from the current release is read again.
+const mostUnused = 8
+
+// readInUse returns the seal of the current release, if later ones have been rolled back or never switched to. Nodes then get hints that lead straight from it.
+func (r *Repository) readInUse(ctx context.Context, s *state) (inUse *seal.Before) {
+	releases := s.list.Releases
+	if s.Current != nil && slices.ContainsFunc(releases[max(len(releases)-1-mostUnused, 0):len(releases)-1], named(s.Current.Name)) {
+		if sealed, err := r.readMeta(ctx, s, s.Current.Seal); err == nil { // without it they only read more
+			inUse, _ = seal.ParseBefore(sealed)
+		}
+	}
+	return inUse
 }
 
 // readTimes returns the entries of a release's index, with their times to the second.
@@ -101,7 +117,7 @@ func (r *Repository) readTimes(ctx context.Context, s *state, release repo.Relea
 
 // follow gives a tree its earlier release, and refuses the tree if it lacks files of that one because their disk is away. Every node would delete them.
 func (t *tree) follow(e earlier, o Options) (err error) {
-	t.subject.Tracking = &seal.Tracking{Before: e.before}
+	t.subject.Tracking = &seal.Tracking{Before: e.before, InUse: e.inUse}
 	if e.isSame && (e.sealed != nil || e.mounts != nil) {
 		t.subject.Mounts = e.mounts
 	} else if !e.isSame && !o.Allow.Has(doubt.Unmounted) {

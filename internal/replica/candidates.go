@@ -30,6 +30,8 @@ type fileImport struct {
 	longest    int64        // of their ranges
 	versions   []string     // that they are about, the oldest first
 
+	replaces bool // the seal may want the bytes of another version of the file somewhere, so those must not be written over
+
 	former *string // see formerVersion
 
 	candidates []*candidate // nil until they have been looked for
@@ -78,12 +80,10 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 		return nil, err
 	}
 	all := slices.Concat(foreign, own)
-	latest := b.latestOfOthers(all)
-	for _, f := range all {
-		if restated, ok := b.restate(f, latest); ok {
-			foreign = append(foreign, restated)
-		}
-	}
+	foreign = append(foreign, b.restateAll(all)...)
+	b.replaces = slices.ContainsFunc(all, func(f facts.Fact) bool {
+		return f.File.Name == b.is.Name && facts.IsRoot(h.job, file, f) && h.known.judge.Replaced(file, f)
+	})
 	superseded, overtaken := h.superseded(file, all), h.known.judge.Overtaken(file, all)
 	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) }
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
@@ -302,7 +302,7 @@ func (b *fileImport) untriedSum() (summed facts.Fact) {
 func (b *fileImport) hasSummedRoots(c *candidate, key *dataset.File) bool {
 	var summed facts.Runs
 	for _, f := range b.facts {
-		if f.Why.Kind == facts.Summed && f.Why.Final && f.File.Checksum == key.Checksum && (!f.Why.Forgeable || facts.Credulous(b.job)) {
+		if f.Why.Kind == facts.Summed && f.Why.Final && f.File.Checksum == key.Checksum && !facts.Doubts(b.job, f.Why) {
 			summed.Add(f.Off, f.End())
 		}
 	}

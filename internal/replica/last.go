@@ -10,8 +10,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/facts"
-	"mete/internal/job"
-	"mete/internal/seal"
 )
 
 // A lastVersion is what the last copy's log says of some version of one of the job's large files.
@@ -59,8 +57,7 @@ func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool 
 		was := f.File
 		if !f.Why.Final || f.Why.Guessed || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
 			continue
-		} else if finished = append(finished, was); h.job.Rule == job.Seal && was.Version != is.Version && (was.Object == is.Object || seal.NamedVersion(*is)) &&
-			seal.NamedVersion(*was) == seal.NamedVersion(*is) && !facts.Relabelled(*was, *is) {
+		} else if finished = append(finished, was); judge.Replaced(file, f) {
 			sealedOver = append(sealedOver, was)
 		}
 	}

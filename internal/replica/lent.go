@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"mete/internal/checksum"
@@ -16,6 +17,7 @@ import (
 	"mete/internal/disk"
 	"mete/internal/facts"
 	"mete/internal/job"
+	"mete/internal/seal"
 )
 
 // This file takes bytes from folders that no fact of this output is about: those of --reuse, and an agent's other datasets.
@@ -27,23 +29,22 @@ type lent struct{ root, name string }
 
 func (l lent) path() string { return disk.Join(l.root, l.name) }
 
-// lenders has the lent files of each file that the job lacks.
-type lenders struct {
+// offers has, for each lent file, those of the job's that it may be.
+type offers struct {
 	mu    sync.Mutex
-	files map[int][]lent
+	files map[lent][]int
 }
 
-// mostLent bounds the files that are hashed for one of the job's.
-const mostLent = 4
-
-func (l *lenders) add(files []int, from lent) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, file := range files {
-		if len(l.files[file]) < mostLent && !slices.Contains(l.files[file], from) {
-			l.files[file] = append(l.files[file], from)
-		}
+// add does not copy files, since many lent files may share one list.
+func (o *offers) add(from lent, files []int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if had := o.files[from]; had != nil {
+		files = slices.Concat(had, files)
+	} else if o.files == nil {
+		o.files = map[lent][]int{}
 	}
+	o.files[from] = files
 }
 
 // sizeClue leads to a file that may have been renamed. Small files often have the same size, so those must keep their base name.
@@ -54,56 +55,91 @@ func sizeClue(name string, size int64) clue {
 	return clue{size: size}
 }
 
-// findLent looks for the files that the job lacks and could prove. The direct rule believes nothing but its own reads.
-func (h *importer) findLent() {
-	h.lent.files = map[int][]lent{}
-	var wanted []int
+// wanted returns the files that the job lacks and could prove. The direct rule believes nothing but its own reads.
+func (h *importer) wanted() (files []int) {
 	for file := 0; file < len(h.job.Files) && h.known != nil && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
 		if f := &h.job.Files[file]; !f.Seal && h.lacksFile(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
-			wanted = append(wanted, file)
+			files = append(files, file)
 		}
 	}
-	for _, dir := range h.policy.Reuse {
-		if root, err := filepath.EvalSymlinks(dir); err == nil && wanted != nil {
-			h.findInFolder(root, wanted)
-		}
-	}
-	if len(h.policy.Siblings) > 0 && wanted != nil {
-		h.findInSiblings(wanted)
-	}
+	return files
 }
 
-// findInFolder looks for each file under its own name. It walks the folder only for those that are not there at their size.
-func (h *importer) findInFolder(root string, wanted []int) {
+// importLent takes the lent files that their hashes prove. A seal's table comes later; see addLent.
+// It looks for each file under its own name first, and walks a folder only for those that are still missing.
+func (h *importer) importLent(ctx context.Context) error {
+	for _, root := range resolved(h.policy.Reuse) {
+		elsewhere := h.findByName(root, h.wanted())
+		if err := h.takeOffers(ctx); err != nil {
+			return err
+		} else if h.job.Rule != job.Seal {
+			elsewhere = h.wanted()
+		}
+		h.findBySize(root, elsewhere)
+		if err := h.takeOffers(ctx); err != nil {
+			return err
+		}
+	}
+	h.findOnRecord(resolved(h.policy.Siblings), h.wanted())
+	return h.takeOffers(ctx)
+}
+
+// resolved follows the links in some folders' names, and leaves out those that are gone.
+func resolved(dirs []string) (roots []string) {
+	for _, dir := range dirs {
+		if root, err := filepath.EvalSymlinks(dir); err == nil {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+// findByName returns the files that a folder does not have under their own names, at their sizes.
+func (h *importer) findByName(root string, wanted []int) (elsewhere []int) {
 	var mu sync.Mutex
-	missing := map[clue][]int{}
 	_ = disk.Each(disk.OS, len(wanted), func(fsys disk.FS, n int) error {
 		f := &h.job.Files[wanted[n]]
 		info, there, _ := presentIn(fsys, disk.Join(root, f.Name))
 		if there && (info.Size == f.Size || h.job.Rule == job.Seal && !h.job.Layout.Packed(wanted[n])) { // a seal finds single pieces too
-			h.lent.add(wanted[n:n+1], lent{root, f.Name})
+			h.lent.add(lent{root, f.Name}, wanted[n:n+1])
 		}
-		if c := sizeClue(f.Name, f.Size); !there || info.Size != f.Size {
+		if !there || info.Size != f.Size {
 			mu.Lock()
 			defer mu.Unlock()
-			missing[c] = append(missing[c], wanted[n])
+			elsewhere = append(elsewhere, wanted[n])
 		}
 		return nil
 	})
+	return elsewhere
+}
+
+func (h *importer) findBySize(root string, wanted []int) {
+	missing := map[clue][]int{}
+	for _, file := range wanted {
+		c := sizeClue(h.job.Files[file].Name, h.job.Files[file].Size)
+		missing[c] = append(missing[c], file)
+	}
 	if len(missing) > 0 {
 		_ = disk.WalkReachable(disk.OS, root, func(fsys disk.FS, name string, _ disk.Info) error {
 			info, there, _ := presentIn(fsys, disk.Join(root, name))
-			if files := missing[sizeClue(name, info.Size)]; there && len(files) <= mostLent {
-				h.lent.add(files, lent{root, string([]byte(name))})
+			if files := missing[sizeClue(name, info.Size)]; there && files != nil {
+				h.lent.add(lent{root, strings.Clone(name)}, files)
 			}
 			return nil
 		})
 	}
 }
 
-// findInSiblings goes by the other datasets' records. Many have large files of one name and size, and to hash them all would take too long.
-func (h *importer) findInSiblings(wanted []int) {
-	cluesOf := func(f *dataset.File) (list []clue) {
+// mostTried bounds the files of other datasets that are hashed, on the strength of their size alone, for each file that the job lacks.
+// Those datasets may have thousands of shards of one size, and are looked at for every release.
+const mostTried = 4
+
+// findOnRecord goes by the other datasets' records: by versions and checksums, and where those cannot be compared, by size.
+func (h *importer) findOnRecord(roots []string, wanted []int) {
+	if len(wanted) == 0 {
+		return
+	}
+	proofs := func(f *dataset.File) (list []clue) {
 		if f.Version != "" {
 			list = append(list, clue{size: f.Size, version: f.Version})
 		}
@@ -112,36 +148,67 @@ func (h *importer) findInSiblings(wanted []int) {
 		}
 		return list
 	}
-	missing := map[clue][]int{}
+	missing, bases := map[clue][]int{}, map[string]bool{}
 	for _, file := range wanted {
-		for _, c := range cluesOf(&h.job.Files[file]) {
+		f := &h.job.Files[file]
+		for _, c := range append(proofs(f), sizeClue(f.Name, f.Size)) {
 			missing[c] = append(missing[c], file)
 		}
+		bases[path.Base(f.Name)] = true
 	}
-	for _, out := range h.policy.Siblings {
-		root, err := filepath.EvalSymlinks(out)
+	var mu sync.Mutex
+	alike := map[clue][]lent{}
+	for _, root := range roots {
+		outline, err := depot.ReadOutline(root)
 		if err != nil {
 			continue
-		} else if outline, err := depot.ReadOutline(root); err == nil {
-			outline.MayList(func(was dataset.File) bool {
-				for _, c := range cluesOf(&was) {
-					if files := missing[c]; len(files) <= mostLent && files != nil {
-						h.lent.add(files, lent{root, string([]byte(was.Name))})
-					}
+		}
+		cutAlike := outline.PieceChunks*outline.ChunkSize == h.job.Layout.PieceSize()
+		outline.MayList(func(was dataset.File) bool {
+			for _, c := range proofs(&was) {
+				if files := missing[c]; files != nil {
+					h.lent.add(lent{root, strings.Clone(was.Name)}, files)
+					return false
 				}
-				return false
-			})
+			}
+			if c := sizeClue(was.Name, was.Size); missing[c] != nil && !canCompare(was, h.job.Files[missing[c][0]], cutAlike) {
+				mu.Lock()
+				defer mu.Unlock()
+				alike[c] = append(alike[c], lent{root, strings.Clone(was.Name)})
+			}
+			return false
+		})
+	}
+	for c, some := range alike {
+		likeliest := func(l lent) bool { return bases[path.Base(l.name)] }
+		some = slices.Concat(slices.DeleteFunc(slices.Clone(some), func(l lent) bool { return !likeliest(l) }), slices.DeleteFunc(some, likeliest))
+		for _, from := range some[:min(len(some), mostTried*len(missing[c]))] {
+			h.lent.add(from, missing[c])
 		}
 	}
 }
 
-// importLent takes the lent files that their hashes prove. A seal's table comes later; see addLent.
-func (h *importer) importLent(ctx context.Context) error {
-	if h.findLent(); len(h.lent.files) == 0 || h.job.Rule == job.Seal {
+// canCompare reports whether two files of other datasets would have the same version or checksum if they had the same bytes.
+func canCompare(a, b dataset.File, cutAlike bool) bool {
+	return cutAlike && seal.NamedVersion(a) && seal.NamedVersion(b) || a.Checksum.Known() && kindOf(a.Checksum) == kindOf(b.Checksum)
+}
+
+// kindOf returns all of a checksum but its sum.
+func kindOf(sum dataset.Checksum) dataset.ChecksumFields {
+	kind := sum.Unpack()
+	kind.Sum = ""
+	return kind
+}
+
+// takeOffers takes the lent files that have the hash of a file that they were offered for. Under a seal the offers wait.
+func (h *importer) takeOffers(ctx context.Context) error {
+	if h.job.Rule == job.Seal || len(h.lent.files) == 0 {
 		return nil
 	}
+	byFile := h.matchOffers(ctx)
+	h.lent.files = nil
 	return h.store.Each(len(h.job.Files), func(fsys disk.FS, file int) error {
-		for _, from := range h.lent.files[file] {
+		for _, from := range byFile[file] {
 			t := &taking{fileImport: &fileImport{importer: h, file: file, is: &h.job.Files[file]}, fsys: fsys}
 			if t.first, t.end = h.job.Layout.FilePieces(file); !h.lacksFile(file) {
 				break
@@ -151,6 +218,58 @@ func (h *importer) importLent(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
+}
+
+// matchOffers returns the lent files that are worth trying, by the job's file. It hashes a file that may be any of several, and looks the result up.
+func (h *importer) matchOffers(ctx context.Context) map[int][]lent {
+	byFile, bySum, kinds := map[int][]lent{}, map[dataset.Checksum][]int{}, map[int64][]dataset.ChecksumFields{}
+	for _, file := range h.wanted() {
+		f := &h.job.Files[file]
+		if bySum[f.Checksum] = append(bySum[f.Checksum], file); !slices.Contains(kinds[f.Size], kindOf(f.Checksum)) {
+			kinds[f.Size] = append(kinds[f.Size], kindOf(f.Checksum))
+		}
+	}
+	var mu sync.Mutex
+	all := slices.Collect(maps.Keys(h.lent.files))
+	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
+		files := h.lent.files[all[n]]
+		if size := h.job.Files[files[0]].Size; len(files) > 1 {
+			files = nil
+			for _, kind := range kinds[size] {
+				sum := sumOf(ctx, fsys, all[n].path(), kind, size)
+				mu.Lock()
+				files = append(files, bySum[sum]...)
+				delete(bySum, sum) // one lent file is enough, however many have these bytes
+				mu.Unlock()
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, file := range files {
+			byFile[file] = append(byFile[file], all[n])
+		}
+		return ctx.Err()
+	})
+	return byFile
+}
+
+// sumOf returns a file's checksum of some kind, or none if the file cannot be read.
+func sumOf(ctx context.Context, fsys disk.FS, path string, kind dataset.ChecksumFields, size int64) dataset.Checksum {
+	f, err := fsys.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return dataset.Checksum{}
+	}
+	defer f.Close()
+	sum, buf := checksum.Like(kind.Pack()), make([]byte, min(size, 1<<20))
+	for at := int64(0); at < size; at += int64(len(buf)) {
+		buf = buf[:min(int64(len(buf)), size-at)]
+		if n, _ := f.ReadAt(buf, at); n < len(buf) || ctx.Err() != nil {
+			return dataset.Checksum{}
+		}
+		sum.Write(buf)
+	}
+	kind.Sum = sum.Hex()
+	return kind.Pack()
 }
 
 // takeLent reads a lent file to prove it, and then takes the extents that the job lacks. The file may change
@@ -219,16 +338,13 @@ func (t *taking) proveLent(ctx context.Context, f disk.File, buf []byte) (roots 
 
 // addLent adds the lent files to what a sealed job can find by its seal's roots. It hashes each of them.
 func (h *importer) addLent(ctx context.Context, e *earlier) {
-	hashed := map[lent]int{} // each with a file that it may be
-	for file, some := range h.lent.files {
-		for _, from := range some {
-			hashed[from] = file
-		}
+	all, stale := slices.Collect(maps.Keys(h.lent.files)), map[int64]bool{}
+	for file := range h.known.stale.All() { // whose old bytes the seal may still list
+		stale[h.job.Files[file].Size] = true
 	}
-	all := slices.Collect(maps.Keys(hashed))
 	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
-		if info, there, _ := presentIn(fsys, all[n].path()); there {
-			roots := h.hashAnew(ctx, hashed[all[n]], all[n].path(), info.Size)
+		if info, there, _ := presentIn(fsys, all[n].path()); there && !stale[info.Size] {
+			roots := h.hashAnew(ctx, h.lent.files[all[n]][0], all[n].path(), info.Size)
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			for nth, root := range roots {

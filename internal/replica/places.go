@@ -194,6 +194,12 @@ func (h *importer) learn() error {
 	}
 	names, accounted := dataset.NewIndex(j.Files), bitset.New(len(j.Files))
 	find := names.Finder()
+	type sample struct {
+		file    int
+		version string
+		why     facts.Evidence
+	}
+	var sampled sample
 	err := k.each(func(log factLog, index *facts.Index, some []facts.Fact) {
 		file, ok := find(some[0].File.Name)
 		lacks := ok && h.lacksFile(file)
@@ -209,7 +215,12 @@ func (h *importer) learn() error {
 		if some[0].File.Size != j.Files[file].Size {
 			return
 		}
-		index.Add(file, some)
+		if h.bearsOn(file, some) {
+			index.Add(file, some)
+		} else if sample := (sample{file, some[0].File.Version, *some[0].Why}); sample != sampled { // one fact shows that there was such a version
+			index.Add(file, some[:1])
+			sampled = sample
+		}
 		if k.judge.Stale(file, some[0]) {
 			k.stale.Add(file)
 		}
@@ -230,6 +241,13 @@ func (h *importer) learn() error {
 		}
 	}
 	return nil
+}
+
+// bearsOn reports whether any of some facts about one version may be of use for a file. Each kept copy may have a version's worth that are not.
+func (h *importer) bearsOn(file int, some []facts.Fact) bool {
+	isRoot := facts.IsRoot(h.job, file, some[0]) // which is all that tells such facts apart
+	other := max(slices.IndexFunc(some, func(f facts.Fact) bool { return facts.IsRoot(h.job, file, f) != isRoot }), 0)
+	return h.known.judge.Related(file, some[0]) || h.known.judge.Related(file, some[other]) || h.mayRestate(file, some[0])
 }
 
 // takeRetractions gives the judge those of every log. They follow the facts into the job's own.

@@ -143,7 +143,7 @@ func (b *fileImport) evidence(kind facts.Kind) *facts.Evidence {
 // weaker returns the verdict on two runs of bytes together.
 func weaker(a, b facts.Verdict) facts.Verdict {
 	return facts.Verdict{Standing: min(a.Standing, b.Standing), Own: a.Own && b.Own, Confirmed: a.Confirmed && b.Confirmed, Summed: a.Summed && b.Summed,
-		Doubted: a.Doubted || b.Doubted, Guess: a.Guess || b.Guess, ByHash: a.ByHash || b.ByHash, Exposed: a.Exposed || b.Exposed, Risky: a.Risky || b.Risky,
+		Doubted: a.Doubted || b.Doubted, Guess: a.Guess || b.Guess, ByHash: a.ByHash || b.ByHash, Exposed: a.Exposed || b.Exposed, Risky: a.Risky || b.Risky, Open: a.Open || b.Open,
 		Sum: cmp.Or(a.Sum, b.Sum), Disputed: a.Disputed || b.Disputed, OtherHost: cmp.Or(a.OtherHost, b.OtherHost)}
 }
 

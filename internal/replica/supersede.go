@@ -111,7 +111,7 @@ func (h *importer) hasAllOf(base *Replica) bool {
 			continue
 		}
 		file, ok := find(was.Name)
-		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed[file] || h.mayDiffer(file, base, old) {
+		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed.Has(file) || h.mayDiffer(file, base, old) {
 			return false
 		}
 		// A file that is not settled is on no record unless its whole pack has come.

@@ -106,7 +106,7 @@ func (t *taking) takeUnread() error {
 // proves reports whether some facts about an extent are as strong as any that the job could add. One seal's word is as good as another's.
 func (t *taking) proves(roots []facts.Fact, v facts.Verdict) bool {
 	return !v.Guess && slices.ContainsFunc(roots, func(f facts.Fact) bool {
-		if !f.Why.Final || f.Why.Forgeable && !facts.Credulous(t.job) || *f.File != *facts.Key(*t.is) || !t.known.judge.Unchallenged(f) {
+		if !f.Why.Final || facts.Doubts(t.job, f.Why) || *f.File != *facts.Key(*t.is) || !t.known.judge.Unchallenged(f) {
 			return false
 		} else if t.job.Rule == job.Seal {
 			return f.Why.Kind == facts.Sealed
@@ -261,7 +261,9 @@ func (t *taking) derive(s *span, x assembly, root dataset.Hash) (derived []facts
 
 // bring puts some chunks in their place, unless they are there.
 func (t *taking) bring(piece int, x assembly, chunks []chunk) error {
-	if err := t.adopt(chunks[0].source); err != nil {
+	if c := chunks[0]; c.Guess && t.replaces && !c.source.Published() && !t.begun[t.file] { // the store would write that very file in place
+		t.begun[t.file] = true
+	} else if err := t.adopt(c.source); err != nil {
 		return err
 	}
 	inPlace := func(c chunk) bool {
@@ -321,11 +323,11 @@ func (t *taking) keepChunks(piece int, x assembly) error {
 
 // inherit marks the job with whatever weakens some bytes that it has taken.
 func (t *taking) inherit(v facts.Verdict) {
-	if v.Exposed || v.Guess || v.ByHash || v.Risky {
+	if v.Exposed || v.Guess || v.ByHash || v.Risky || v.Open {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.marks = t.marks.Or(depot.Marks{Exposed: v.Exposed, Guessed: v.Guess && v.Standing == facts.Settled || v.ByHash, Risky: v.Risky}); v.Guess {
-			t.guessed[t.file] = true
+		if t.marks = t.marks.Or(depot.Marks{Exposed: v.Exposed, Guessed: v.Guess && v.Standing == facts.Settled || v.ByHash, Risky: v.Risky, Open: v.Open}); v.Guess {
+			t.guessed.Add(t.file)
 		}
 	}
 }

@@ -47,12 +47,12 @@ type Change struct {
 // HasHistory reports whether the job's seal may have a Change.
 func (r Resolved) HasHistory() bool { return len(r.hints.history.Changes) > 0 }
 
-// ChangeSince returns the change from the release that had these SealPages, unless the fleet would pay more to read that than it can gain.
+// ChangeSince returns the change from the release that had these SealPages and this SealEdition, unless the fleet would pay more to read that than it can gain.
 // If the seal does not know that release, the last one is a fair guess, since a wrong hint costs no more than having none.
 // A read that fails is left for the job's own reads to report.
-func (r Resolved) ChangeSince(ctx context.Context, sealPages []dataset.Hash) (c Change, ok bool) {
+func (r Resolved) ChangeSince(ctx context.Context, sealPages []dataset.Hash, edition uint32) (c Change, ok bool) {
 	j, h := r.Job, r.hints.history
-	n := max(h.Since(sealPages), 1)
+	n := max(h.Since(sealPages, edition), 1)
 	cost, ceiling := h.Cost(n, j.ChunkSize), r.reader.terms.MaxReads
 	// The second test keeps a history that is wrong from taking the reads which the data then needs.
 	if 2*cost*int64(j.Peers) > min(h.Spares(n), j.Layout.Chunks()) || ceiling > 0 && cost > ceiling/16 {

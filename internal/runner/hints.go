@@ -30,7 +30,7 @@ func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	if last == nil || err != nil || slices.Equal(last.SealPages, peer.Job.SealPages) {
 		return h
 	}
-	change, ok := peer.ChangeSince(ctx, last.SealPages)
+	change, ok := peer.ChangeSince(ctx, last.SealPages, last.SealEdition)
 	if !ok {
 		return h
 	}

@@ -14,6 +14,7 @@ import (
 type Before struct {
 	table, pages []byte
 	listing      []byte // with its times of writing; nil in a seal that has none
+	edition      uint32
 	history      History
 	changes      []byte // of that history
 	prints       []runs.Prints
@@ -52,7 +53,7 @@ func splitSeal(b []byte) (*Trailer, *Before, error) {
 	if end > int64(len(b)) {
 		return nil, nil, errDamaged
 	}
-	before := &Before{table: b[:at.Offset], pages: t.index.Pages, history: t.History(), pieces: map[string][]byte{}, objects: map[string]string{}}
+	before := &Before{table: b[:at.Offset], pages: t.index.Pages, edition: t.Edition(), history: t.History(), pieces: map[string][]byte{}, objects: map[string]string{}}
 	if !at.holds(b[at.Offset:][:at.Size]) || !t.holdsWrites(b[at.Offset+at.Size:end]) || !bytes.Equal(hashPages(before.table, int(t.footer.PieceSize)), before.pages) {
 		return nil, nil, errDamaged
 	} else if t.HasListing() {

@@ -31,6 +31,8 @@ type Fit struct {
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
+	// Edition is the trailer's.
+	Edition uint32
 	// TableGaps are the entries of the table that belong to none of Files, after Narrow.
 	TableGaps dataset.Gaps
 	// Markers name those of Files that have bytes and are not in the table, in order. MarkerRoots are the hashes of their pieces.
@@ -101,7 +103,7 @@ func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*
 	if err != nil {
 		return nil, errDamaged
 	}
-	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied, Table: file, PieceChunks: layout.PieceChunks, BLAKE3: t.footer.Format == Format}
+	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), SkipsDenied: t.index.SkipsDenied, Edition: t.Edition(), Table: file, PieceChunks: layout.PieceChunks, BLAKE3: t.footer.Format == Format}
 	fit.Table.Size = int64(layout.Pieces()) * hashSize
 	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged

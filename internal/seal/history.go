@@ -2,6 +2,7 @@ package seal
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
@@ -19,7 +20,7 @@ import (
 // A seal's history says how its release differs from those before it, so that a peer's reads can follow the change.
 //
 // It is a list of changes, the newest first. Each leads from one seal to the next, so a peer that has missed some
-// releases reads a longer beginning of the list. A change has three DEFLATE streams, any of which may be absent:
+// releases reads a longer beginning of the list. After a rollback, two changes lead to one seal; see Change.Aside. A change has three DEFLATE streams, any of which may be absent:
 //
 //	names    a patch (recipe.Diff) to the listing, unzipped and with its times of writing
 //	entries  a patch to the table
@@ -40,6 +41,10 @@ type Change struct {
 	// Listing and Table name the earlier seal's. They only find a change: nothing is believed for them.
 	Listing uint32 `json:"listing"`
 	Table   uint32 `json:"table"`
+	// Edition, if not zero, is the earlier seal's; see Trailer.Edition.
+	Edition uint32 `json:"edition,omitempty"`
+	// Aside says that the change leads to the same seal as the one before it in the list, and that no later one leads to its own beginning.
+	Aside bool `json:"aside,omitempty"`
 	// Sizes are those of its streams, and XXH3 is the low half of the hash of all three.
 	Sizes [streams]uint32 `json:"sizes"`
 	XXH3  uint32          `json:"xxh3"`
@@ -85,10 +90,22 @@ func (h History) Cost(n, chunkSize int) int64 {
 	return (max(h.size(n)-int64(len(h.Head)), 0) + int64(chunkSize) - 1) / int64(chunkSize)
 }
 
+// route returns those of the newest n changes that lead here from where the last of them begins, the newest first.
+func (h History) route(n int) (route []int) {
+	for nth, c := range h.Changes[:n] {
+		if !c.Aside {
+			route = append(route, nth)
+		} else if nth == n-1 {
+			route = append(route[:max(len(route)-1, 0)], nth)
+		}
+	}
+	return route
+}
+
 // Spares is about how many chunks the newest n changes spare a fleet, at best.
 func (h History) Spares(n int) (chunks int64) {
-	for _, c := range h.Changes[:n] {
-		chunks = max(chunks, c.Spares)
+	for _, nth := range h.route(n) {
+		chunks = max(chunks, h.Changes[nth].Spares)
 	}
 	return chunks
 }
@@ -126,15 +143,17 @@ func (h History) stream(b []byte, nth, stream int, limit int64) []byte {
 
 // patch applies one stream of each of the newest n changes, the oldest first. It returns nil if one of them does not apply.
 func (h History) patch(old, b []byte, n, stream int, limit int64) []byte {
-	for nth := n - 1; nth >= 0 && old != nil; nth-- {
-		old, _ = recipe.Patch(old, h.stream(b, nth, stream, limit), limit)
+	for _, nth := range slices.Backward(h.route(n)) {
+		if old != nil {
+			old, _ = recipe.Patch(old, h.stream(b, nth, stream, limit), limit)
+		}
 	}
 	return old
 }
 
 // has reports whether each of the newest n changes has a stream.
 func (h History) has(n, stream int) bool {
-	return !slices.ContainsFunc(h.Changes[:n], func(c Change) bool { return c.Sizes[stream] == 0 })
+	return !slices.ContainsFunc(h.route(n), func(nth int) bool { return h.Changes[nth].Sizes[stream] == 0 })
 }
 
 // tableID names a table by the hashes of its pages. The ID of some more pages is this one's XOR theirs.
@@ -145,21 +164,30 @@ func tableID(pages []byte) (id uint32) {
 	return id
 }
 
-// Since returns how many changes lead here from the seal of a job, given that job's SealPages. It returns 0 if the history does not have that seal.
-func (h History) Since(sealPages []dataset.Hash) int {
+// Edition tells apart seals that have one table, as those before and after a rename do. It is zero in a seal with no history.
+func (t *Trailer) Edition() uint32 {
+	if len(t.index.Unzipped) < 4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(t.index.Unzipped)
+}
+
+// Since returns how many changes lead here from the seal of a job, given that job's SealPages and SealEdition. It returns 0 if the history does not have that seal.
+func (h History) Since(sealPages []dataset.Hash, edition uint32) int {
 	ids, id := map[uint32]bool{}, uint32(0)
 	for _, hash := range sealPages { // the roots of any markers follow the pages
 		id ^= tableID(hash[:])
 		ids[id] = true
 	}
-	return 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return ids[c.Table] })
+	exact := 1 + slices.IndexFunc(h.Changes, func(c Change) bool { return ids[c.Table] && c.Edition == edition && edition != 0 })
+	return cmp.Or(exact, 1+slices.IndexFunc(h.Changes, func(c Change) bool { return ids[c.Table] })) // earlier releases recorded no edition
 }
 
 // Runs returns those that lead back through the newest n changes, from bytes that Holds has accepted. A change that is malformed counts as having none.
 func (h History) Runs(n int, b []byte) (all runs.Map) {
-	for nth := range n {
+	for step, nth := range h.route(n) {
 		m, _ := runs.Decode(h.stream(b, nth, runsStream, runs.MaxEncoded))
-		if nth > 0 {
+		if step > 0 {
 			m = all.Through(m)
 		}
 		all = m

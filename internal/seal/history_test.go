@@ -94,12 +94,12 @@ func TestAHistoryLeadsFromEachEarlierSealThatItKeeps(t *testing.T) {
 	}
 	now := nights[len(nights)-1]
 	h := now.trailer.History()
-	if n := h.Since(nights[0].pages()); n != 0 {
+	if n := h.Since(nights[0].pages(), 0); n != 0 {
 		t.Errorf("the first seal is too old to be known, but is said to be %d changes back", n)
 	}
 	for _, back := range []int{1, 2, maxChanges} {
 		then := nights[len(nights)-1-back]
-		n := h.Since(append(then.pages(), dataset.Hash{1})) // as with a marker
+		n := h.Since(append(then.pages(), dataset.Hash{1}), then.trailer.Edition()) // as with a marker
 		b, _ := now.changes(n)
 		if n != back || !h.Holds(n, b) {
 			t.Fatalf("a seal %d changes back is taken for %d, or the changes are damaged", back, n)

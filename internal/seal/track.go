@@ -23,6 +23,8 @@ import (
 type Tracking struct {
 	// Before is the seal of the last release. It is nil for the first.
 	Before *Before
+	// InUse is the seal of the release that the fleet is on, if that is an earlier one, as after a rollback. It may be nil.
+	InUse *Before
 	// Peers is about how many will read the history.
 	Peers int
 }
@@ -47,26 +49,38 @@ type tracker struct {
 	overlap int            // that each window needs
 	section []byte         // of fingerprints
 	parts   map[int][]byte // of that, by file
-	matcher *runs.Matcher
+	origins []*origin      // that of Before, and then that of InUse; either may be absent
 
-	mu    sync.Mutex
-	found map[int][]runs.Run // by file, for each that was read
+	mu sync.Mutex
+}
+
+// An origin is a seal from which a change is to lead.
+type origin struct {
+	*Before
+	matcher *runs.Matcher
+	found   map[int][]runs.Run // by file, for each that was read; under the tracker's lock
 }
 
 func newTracker(s Subject, layout *dataset.Layout) *tracker {
 	if s.Tracking == nil {
 		return nil
 	}
-	t := &tracker{Tracking: *s.Tracking, block: runs.BlockSize(layout.Bytes(), s.ChunkSize), parts: map[int][]byte{}, found: map[int][]runs.Run{}}
-	var old []runs.Prints
-	if t.Before != nil && len(t.Before.prints) > 0 {
-		old = t.Before.prints
+	t := &tracker{Tracking: *s.Tracking, block: runs.BlockSize(layout.Bytes(), s.ChunkSize), parts: map[int][]byte{}}
+	for _, before := range []*Before{t.Before, t.InUse} {
+		if before == nil || t.Before == nil {
+			break
+		}
+		t.origins = append(t.origins, &origin{before, runs.NewMatcher(before.prints), map[int][]runs.Run{}})
+		if len(before.prints) == 0 {
+			continue
+		}
 		// With another size, the files that are not read would lose their fingerprints.
-		if t.overlap = old[0].Block; t.overlap <= 4*t.block && t.block <= 4*t.overlap {
-			t.block = t.overlap
+		old := before.prints[0].Block
+		if t.overlap = max(t.overlap, old); before == t.Before && old <= 4*t.block && t.block <= 4*old {
+			t.block = old
 		}
 	}
-	t.overlap, t.matcher = max(t.overlap, t.block), runs.NewMatcher(old)
+	t.overlap = max(t.overlap, t.block)
 	var length int64
 	for _, f := range layout.Files {
 		length += printsSize(f, t.block)
@@ -91,43 +105,52 @@ func (t *tracker) carry(file int, f dataset.File, pieces []byte) bool {
 	} else if t.Before == nil || !bytes.Equal(t.Before.pieces[f.Name], pieces) {
 		return false
 	}
-	had := t.matcher.Prints(f.Name)
+	had := t.origins[0].matcher.Prints(f.Name)
 	if had == nil || had.Block != t.block || had.Size != f.Size {
 		return false
 	}
 	t.parts[file][0] = 1
 	copy(t.parts[file][1:], had.Records)
-	return true
+	return t.InUse == nil || bytes.Equal(t.InUse.pieces[f.Name], pieces)
 }
 
 // add takes a window of a file that it follows. It is called from many goroutines.
 func (t *tracker) add(file int, f dataset.File, w runs.Window) {
 	p := runs.Prints{File: runs.File{Name: f.Name, Size: f.Size}, Block: t.block, Records: t.parts[file][1:]}
 	p.Add(w)
-	found := t.matcher.Match(p, w)
+	found := make([][]runs.Run, len(t.origins))
+	for n, o := range t.origins {
+		found[n] = o.matcher.Match(p, w)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.parts[file][0] = 1
-	t.found[file] = append(t.found[file], found...)
+	for n, o := range t.origins {
+		o.found[file] = append(o.found[file], found[n]...)
+	}
 }
 
 // Runs returns those that lead from one of Files back to the seal before, in whole chunks. There are none unless the file was read.
 func (h *Hashed) Runs(file int) []runs.Run {
-	if h.tracker == nil {
+	if h.tracker == nil || h.tracker.Before == nil {
 		return nil
 	}
-	return runs.WholeChunks(runs.Join(slices.Clone(h.tracker.found[file])), h.Files[file].Size, int64(h.subject.ChunkSize))
+	return h.runsTo(h.tracker.origins[0], file)
+}
+
+func (h *Hashed) runsTo(o *origin, file int) []runs.Run {
+	return runs.WholeChunks(runs.Join(slices.Clone(o.found[file])), h.Files[file].Size, int64(h.subject.ChunkSize))
 }
 
 // changedRuns returns the runs that peers have a use for, and about how many chunks those spare them.
-func (h *Hashed) changedRuns() (m runs.Map, spared int64) {
-	t, pieceSize, chunkSize := h.tracker, int64(h.layout.PieceSize()), int64(h.subject.ChunkSize)
+func (h *Hashed) changedRuns(o *origin) (m runs.Map, spared int64) {
+	pieceSize, chunkSize := int64(h.layout.PieceSize()), int64(h.subject.ChunkSize)
 	m = runs.Map{}
-	for file := range t.found {
-		f, now, found := h.Files[file], h.Pieces(file), h.Runs(file)
-		was := t.Before.pieces[f.Name]
+	for file := range o.found {
+		f, now, found := h.Files[file], h.Pieces(file), h.runsTo(o, file)
+		was := o.pieces[f.Name]
 		// Peers find a small file that was only renamed by its hash.
-		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(t.Before.pieces[found[0].Source.Name], now)
+		renamed := len(found) == 1 && found[0].Size == f.Size && bytes.Equal(o.pieces[found[0].Source.Name], now)
 		if bytes.Equal(was, now) || f.Size <= pieceSize && (len(found) == 0 || renamed) {
 			continue
 		}
@@ -158,14 +181,29 @@ func (t *tracker) unzipEarlier() func() []byte {
 // history returns the changes that lead to this seal, and their bytes. old and plain are the unzipped listings
 // of the seal before and of this one, and zipped is the size of this one's as it is stored.
 func (h *Hashed) history(old, plain []byte, zipped int, pages []byte) ([]Change, []byte) {
-	before := h.tracker.Before
-	if before == nil {
+	t := h.tracker
+	if t.Before == nil {
 		return nil, nil
+	} else if bytes.Equal(old, plain) && bytes.Equal(t.Before.pages, pages) {
+		return t.Before.history.Changes, t.Before.changes
 	}
-	if bytes.Equal(old, plain) && bytes.Equal(before.pages, pages) {
-		return before.history.Changes, before.changes
+	c, b := h.changeFrom(t.origins[0], old, plain, zipped)
+	all := History{Changes: []Change{c}}
+	if t.InUse != nil {
+		aside, more := h.changeFrom(t.origins[1], inflate(t.InUse.listing, maxTextBytes), plain, zipped)
+		aside.Aside = true
+		all.Changes, b = append(all.Changes, aside), append(b, more...)
 	}
-	c := Change{Listing: uint32(xxh3.Hash(old)), Table: tableID(before.pages)}
+	all.Changes = append(all.Changes, t.Before.history.Changes...)
+	for !all.valid() {
+		all.Changes = all.Changes[:len(all.Changes)-1]
+	}
+	return all.Changes, append(b, t.Before.changes...)[:all.size(len(all.Changes))]
+}
+
+// changeFrom returns the change that leads to this seal from one whose unzipped listing is old, and its bytes.
+func (h *Hashed) changeFrom(before *origin, old, plain []byte, zipped int) (Change, []byte) {
+	c := Change{Listing: uint32(xxh3.Hash(old)), Table: tableID(before.pages), Edition: before.edition}
 	var parts [streams][]byte
 	var work sync.WaitGroup
 	work.Go(func() { parts[namesStream] = patchUnder(zipped, old, plain) })
@@ -173,7 +211,7 @@ func (h *Hashed) history(old, plain []byte, zipped int, pages []byte) ([]Change,
 	work.Go(func() {
 		parts[entriesStream] = patchUnder(len(h.table)/(2*max(h.tracker.Peers, 1)), before.table, h.table)
 	})
-	m, spared := h.changedRuns()
+	m, spared := h.changedRuns(before)
 	if len(m) > 0 {
 		parts[runsStream] = deflate(m.Encode(int64(h.subject.ChunkSize)), flate.DefaultCompression)
 	}
@@ -185,11 +223,7 @@ func (h *Hashed) history(old, plain []byte, zipped int, pages []byte) ([]Change,
 		c.Sizes[i] = uint32(len(part))
 	}
 	c.Spares, c.XXH3 = spared, uint32(xxh3.Hash(b))
-	all := History{Changes: append([]Change{c}, before.history.Changes...)}
-	for !all.valid() {
-		all.Changes = all.Changes[:len(all.Changes)-1]
-	}
-	return all.Changes, append(b, before.changes...)[:all.size(len(all.Changes))]
+	return c, b
 }
 
 // patchUnder returns a zipped patch, or nil if that would not be shorter than limit.
