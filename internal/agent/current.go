@@ -16,7 +16,8 @@ import (
 // This file moves Current, and records each move.
 //
 // The agent writes down where it will point the link before it does so. A link that leads anywhere else has been
-// moved by somebody else, and is pinned: the agent leaves it alone until other content comes. No file's time is consulted.
+// moved by somebody else, and is pinned: the agent leaves it alone until other content comes.
+// The exception is a link that has come from a backup together with a record that never knew of it.
 
 // A choice is a version that the agent has decided to show.
 type choice struct {
@@ -35,7 +36,9 @@ type record struct {
 	Last   string // the version that Current led to when the agent last looked, whoever put it there
 }
 
-var currentNote = state.Gob[record]("note-current")
+const currentName state.Name = "note-current"
+
+var currentNote = state.Gob[record](currentName)
 
 // A use is kept with each version that Current has led to.
 type use struct {
@@ -158,13 +161,23 @@ func (s *versions) followLocked() (record, error) {
 	if err == nil && s.unsaved.Load() && s.check() == nil {
 		s.write(r)
 	}
+	s.restoreName(r)
 	current := s.current()
 	if err != nil || current.String() == r.Last || gone(s.path(current)) || s.check() != nil {
 		return r, err
 	} else if err := s.closeAsLast(current); err != nil {
 		return r, err
 	}
+	if restored(s.link()) && restored(currentName.In(state.Dir(s.locked()))) && s.leadsTo(current) { // a backup has read one before a switch and one after
+		r.Chosen = choice{Version: current.String()}
+	}
 	return s.noteMove(r, current), nil
+}
+
+// restored reports whether a file or link is known to be a copy that has kept its original's time, as from a backup.
+func restored(path string) bool {
+	info, err := disk.OS.Stat(path)
+	return err == nil && info.Born > info.Modified
 }
 
 // noteMove records that Current has come to v. A note that cannot be written only makes pruning less exact.

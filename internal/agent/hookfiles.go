@@ -93,6 +93,17 @@ func (h *hook) handOn(ctx context.Context, v version) bool {
 	return err == nil
 }
 
+// wouldRedo reports whether the command would run if Current came to v, and would find files there that are not the dataset's.
+func (h *hook) wouldRedo(ctx context.Context, v version) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if last := h.last(); last.in != (version{}) && h.versions.alike(ctx, last.in, v) {
+		return false
+	}
+	found, _ := h.survey(v)
+	return len(found.names) > 0
+}
+
 // forgetLostWork is for a version that is about to be made again. Files of --prepare or --local may then be there, and must not pass for the hook's.
 func (h *hook) forgetLostWork(v version) error {
 	h.mu.Lock()

@@ -60,7 +60,14 @@ func (s *versions) folderOf(name string) version {
 }
 
 // publicPath returns the path of a version that is the same on every node, if it has one.
-func (s *versions) publicPath(v version) string { return filepath.Join(s.dir, s.publicName(v)) }
+// That is a link to a folder, and ends in a slash, without which find, tar and du would not follow it.
+func (s *versions) publicPath(v version) string {
+	path := filepath.Join(s.dir, s.publicName(v))
+	if info, err := os.Stat(path); err == nil && info.IsDir() && path != s.path(v) {
+		return path + "/"
+	}
+	return path
+}
 
 func (s *versions) publicName(v version) string {
 	if name := s.labelOf(v).Release.Name; name != "" && s.folderOf(name) == v {
@@ -113,10 +120,11 @@ func (s *versions) checkNameFree(name string) error {
 	return fmt.Errorf("won't replace %s, because mete did not put it there; move it away and restart the agent, or choose another --out", path)
 }
 
-// placeRelease returns the version in which a release's job runs. That is a kept folder of the release if the job can run there as it stands.
-func (s *versions) placeRelease(ctx context.Context, all []version, j *job.Job, p depot.Policy, r repo.Release) version {
+// placeRelease returns the version in which a release's job runs. That is a kept folder of the release if the job can run there as it stands,
+// and it is not unfit.
+func (s *versions) placeRelease(ctx context.Context, all []version, j *job.Job, p depot.Policy, r repo.Release, unfit func(version) bool) version {
 	for _, v := range slices.Concat([]version{s.folderOf(r.Name)}, all) {
-		if had := s.labelOf(v).Release; had.Name == r.Name && had.Content == r.Content && s.runsIn(ctx, v, j, p) {
+		if had := s.labelOf(v).Release; had.Name == r.Name && had.Content == r.Content && s.runsIn(ctx, v, j, p) && !unfit(v) {
 			return v
 		}
 	}
@@ -171,14 +179,34 @@ func (s *versions) offer(v version, takeOver bool) error {
 	}))
 }
 
-// name is bind or offer for a version that Current is not about to lead to.
+// name is bind or offer for a version that Current is not about to lead to. It leaves the name of the version in use
+// where it is, even if that version is gone, since to move it is to move Current.
 func (s *versions) name(v version) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.prepared(v) {
-		return s.offer(v, s.folderOf(s.labelOf(v).Release.Name) != s.current())
+	if was := s.folderOf(s.labelOf(v).Release.Name); was != v && was != (version{}) && was == s.current() {
+		return nil
+	} else if s.prepared(v) {
+		return s.offer(v, true)
 	}
 	return s.bind(v, false)
+}
+
+// restoreName puts back the names of the release in use, if somebody has removed them. The caller holds mu.
+func (s *versions) restoreName(r record) {
+	target, _ := os.Readlink(s.link())
+	link := filepath.Join(s.dir, releasesDir, filepath.Base(target))
+	if filepath.Base(filepath.Dir(target)) != releasesDir || !gone(link) && !gone(link+".json") {
+		return
+	}
+	for _, v := range []version{s.current(), versionNamed(r.Last), r.Chosen.version()} {
+		if s.labelOf(v).Release.Name == filepath.Base(target) && !gone(s.path(v)) && s.prepared(v) && s.check() == nil {
+			if s.offer(v, false) == nil { // or else the next call tries again
+				s.log.Warn("the name of the release in use has been removed, and is put back", "link", link)
+			}
+			return
+		}
+	}
 }
 
 // unname removes the name of a version that is being pruned.

@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	. "mete/internal/fleettest"
 )
 
@@ -355,6 +357,107 @@ func TestAReleaseReplacesNoFileOfTheUsers(t *testing.T) {
 				}
 				r.restart(p, func() { r.Must(os.Remove(path)) })
 				r.reach("B", p)
+			})
+		})
+	}
+}
+
+func TestPrepareGetsPathsThatFindFollows(t *testing.T) {
+	runReleases(t, 1, []string{"--prepare", `for v in "$1" $METE_PREVIOUS; do find "$v" -name db | grep -q . || exit; done`}, func(r releaser) {
+		r.publish("B", "B")
+		r.reach("B", r.Peers...)
+	})
+}
+
+func TestNoRemovalPassesForAPin(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []string{"versions", "releases", "releases/B", "releases/B.json"} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(removed, ",restarts=", restarts), func(t *testing.T) {
+				runReleases(t, 1, nil, func(r releaser) {
+					k := r.keeper(r.Peers[0])
+					r.publish("B", "B")
+					r.awaitFleet()
+					if remove := func() { r.Must(os.RemoveAll(filepath.Join(k.Out, removed))) }; restarts {
+						r.restart(k.Peer, remove)
+					} else {
+						remove()
+					}
+					time.Sleep(time.Minute)
+					r.awaitFleet()
+					if _, err := os.Stat(filepath.Join(k.Out, "releases", "B.json")); err != nil || !k.showsWhole("B") || k.Count(`"event":"pinned"`) > 0 {
+						r.Errorf("%v:\n%s", err, k.Process.Output())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAPinOutlastsTheLossOfItsVersionUnderPrepare(t *testing.T) {
+	runReleases(t, 1, []string{"--prepare", `touch "$1/index"`}, func(r releaser) {
+		k := r.keeper(r.Peers[0])
+		r.publish("B", "B")
+		r.awaitFleet()
+		r.restart(k.Peer, func() {
+			k.turnTo("A")
+			folders, _ := k.kept()
+			r.Must(os.RemoveAll(folders[0]))
+		})
+		r.reach("A", k.Peer)
+		r.stayOn("A", k.Peer)
+		if _, err := os.Stat(k.link() + "/index"); err != nil || !k.showsWhole("A") {
+			r.Errorf("%v:\n%s", err, k.Process.Output())
+		}
+	})
+}
+
+func TestABackupThatStraddlesASwitchIsNoPin(t *testing.T) {
+	runReleases(t, 1, nil, func(r releaser) {
+		k := r.keeper(r.Peers[0])
+		if info, _ := disk.OS.Stat(k.link()); info.Born == 0 {
+			r.Skip("the disk does not say when a file was made")
+		}
+		tar := func(args ...string) {
+			r.Must(exec.Command("tar", append([]string{"-C", k.Out}, args...)...).Run())
+		}
+		backup := filepath.Join(r.Dir, "backup.tar")
+		tar("-cf", backup, "current")
+		r.publish("B", "B")
+		r.awaitFleet()
+		r.restart(k.Peer, func() {
+			tar("-rf", backup, "releases", "versions", ".versions.mete")
+			r.Must(os.Rename(k.Out, k.Out+".lost"))
+			r.Must(os.Mkdir(k.Out, 0o755))
+			k.awaitDiskTick()
+			tar("-xpf", backup)
+		})
+		r.reach("B", k.Peer)
+	})
+}
+
+func TestARollbackRunsNoHookOverItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		flags []string
+		held  bool
+	}{"with no hold": {}, "with local files and a hold": {[]string{"--local", "*.idx"}, true}} {
+		t.Run(name, func(t *testing.T) {
+			runReleases(t, 1, append(c.flags, "--hook", `mkdir "$1/made"`), func(r releaser) {
+				k := r.keeper(r.Peers[0])
+				if k.Await("the hook succeeded"); c.held {
+					defer k.hold()()
+				}
+				r.publish("B", "B")
+				k.AwaitCount("the hook succeeded", 2)
+				r.Vault.TakeBill()
+				r.point("A")
+				k.AwaitCount("the hook succeeded", 3)
+				r.expectNoData()
+				r.restart(k.Peer, func() {})
+				if r.awaitFleet(); !k.showsWhole("A") || k.Count("the hook") > 0 {
+					r.Errorf("after a restart:\n%s", k.Process.Output())
+				}
 			})
 		})
 	}
