@@ -52,6 +52,8 @@ type Patching struct {
 	Last func(piece int) []byte
 	// Ahead comes just before a piece is read from the vault. It may wait for the disk.
 	Ahead func(piece int)
+	// Remembered returns the part of the digest of the bytes in a piece's place, if an earlier check vouches for them. Otherwise it returns nil. It reads nothing.
+	Remembered func(piece int) digest.Part
 	// Unread is for data that has only some changed blocks of a piece, at these offsets in its file. If an earlier check vouches for the piece's place, it calls
 	// patch with the part of the digest that lies there, for that of the piece. If that succeeds, data may be stored as unread until forget is called. Otherwise forget is nil.
 	Unread func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func())

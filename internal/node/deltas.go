@@ -45,13 +45,15 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		return kept.Patching.Last(piece)
 	}
 	var unread func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
+	var remembered func(int) digest.Part
 	if cfg.Checks != nil && cfg.Checks.Fresh > 0 {
+		remembered = func(piece int) digest.Part { return kept.Patching.Remembered(piece) }
 		unread = func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) func() {
 			return kept.Patching.Unread(piece, data, changed, patch)
 		}
 	}
 	root := func(piece int) dataset.Hash { return kept.Roots(piece, piece+1)[0] }
-	x := exchange.New(exchange.Config{Job: cfg.Job, Root: root, Unread: unread, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
+	x := exchange.New(exchange.Config{Job: cfg.Job, Root: root, Remembered: remembered, Unread: unread, ReadPiece: kept.ReadSlice, InPlace: kept.InPlace, Last: last, Previous: previous.Size,
 		OpenBase: baseOpener(cfg.Base, cfg.Job, previous, drafter), Places: drafter.Places, Edited: drafter.Edited(), Folder: folder, Room: room})
 	kept.Patching.Encode = func(piece int, root dataset.Hash, data, last []byte) {
 		if !ownBase(piece) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
@@ -28,6 +29,7 @@ func TestNoRequestLeavesBeforeItsCountAndEarlierReadsAreDurable(t *testing.T) {
 func TestADamagedPieceIsMendedFromAnotherCopyOnce(t *testing.T) {
 	t.Parallel()
 	j, other := twoPieces(t), filepath.Join(t.TempDir(), "other")
+	j.Rule = job.Direct // whose roots prove the bytes
 	must(t, os.WriteFile(other, []byte("goodmore"), 0o644))
 	r, root := newRig(t, j, Config{Legacy: depot.Legacy{Copies: []string{other}}}, nil), j.Root(0, []byte("good"))
 	var loaded string

@@ -64,6 +64,20 @@ func (d *Disk) patch(s step.Store, part digest.Part, look *readback.Look) error 
 	return nil
 }
 
+// remembered returns an earlier job's check of a piece's place, and the part of the digest that lies there. Both are nil if there is none.
+func (d *Disk) remembered(piece int) (*readback.Look, digest.Part) {
+	if root, ok := d.claim(piece); ok {
+		return d.checker.Remembered(piece, root)
+	}
+	return nil, nil
+}
+
+// rememberedPart is depot.Patching.Remembered.
+func (d *Disk) rememberedPart(piece int) digest.Part {
+	_, part := d.remembered(piece)
+	return part
+}
+
 // A blockPatch is a piece that has come as its changed blocks alone. The rest of its data is arbitrary.
 type blockPatch struct {
 	look    *readback.Look
@@ -73,11 +87,7 @@ type blockPatch struct {
 
 // expectBlocks is depot.Patching.Unread.
 func (d *Disk) expectBlocks(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func()) {
-	root, ok := d.claim(piece)
-	if !ok {
-		return nil
-	}
-	look, old := d.checker.Remembered(piece, root)
+	look, old := d.remembered(piece)
 	if look == nil {
 		return nil
 	}

@@ -25,7 +25,7 @@ type mutant struct {
 	test, says string // test is "package.Name"; says is part of its complaint
 }
 
-var mutants = slices.Concat(caughtByAFleet, caughtByOnePeer, caughtByTheSearch, simplerRules, undoneFixes, inLeaving, inPlaces, inPacks, amongFollowers, inHaste, inAdmission, inSeats, outsideTheCore, inLists, inTeams, amongMisledPeers, inPacing, inTheDiskPath, inTheRepository, inTrees, inFacts, inChanges, inStrikes)
+var mutants = slices.Concat(caughtByAFleet, caughtByOnePeer, caughtByTheSearch, simplerRules, undoneFixes, inLeaving, inPlaces, inPacks, amongFollowers, inHaste, inAdmission, inSeats, outsideTheCore, inLists, inTeams, amongMisledPeers, inPacing, inTheDiskPath, inTheRepository, inTrees, inFacts, inChanges, inStrikes, pastTheGate)
 
 // TestMutants shows that the checkers bite. It compiles each mutant, so it runs
 // only with: go test ./internal/planted -mutants

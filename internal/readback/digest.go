@@ -1,6 +1,7 @@
 package readback
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 
@@ -12,11 +13,29 @@ import (
 // keepPart spools a piece's part of the digest, and works it out first if it is nil.
 func (c *Checker) keepPart(index int, data []byte, part digest.Part) place {
 	if part == nil {
-		for e := range c.Layout.Extents(index) {
-			part = append(part, digest.PartOf(c.Layout.Files[e.File].Size, e.Offset, e.Of(data))...)
-		}
+		part = c.hashPart(index, data)
 	}
 	return c.parts.put(part)
+}
+
+func (c *Checker) hashPart(index int, data []byte) (part digest.Part) {
+	for e := range c.Layout.Extents(index) {
+		part = append(part, digest.PartOf(c.Layout.Files[e.File].Size, e.Offset, e.Of(data))...)
+	}
+	return part
+}
+
+// HasPart reports whether data gives the part of the digest that is on record for a piece. Unless known, the piece has none of its own.
+func (c *Checker) HasPart(index int, data []byte) (same, known bool) {
+	if index >= len(c.pieces) {
+		return false, false
+	}
+	p := c.piece(index)
+	part, ok := c.parts.get(p.part, nil)
+	if !ok || p.sharesPart {
+		return false, false
+	}
+	return bytes.Equal(part, c.hashPart(index, data)), true
 }
 
 // needsParts reports whether the parts of a unit are wanted: for its digest, or for that of the next job's patched file. The caller holds mu.

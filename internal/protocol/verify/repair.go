@@ -18,7 +18,7 @@ func (s *State) reopen(f *file) {
 	}
 }
 
-// noteRepair follows the storing of a piece's bytes that only its root vouches for.
+// noteRepair follows the storing of a peer's bytes.
 func (s *State) noteRepair(i int) {
 	if s.fileOf(i).verdict == repaired && !s.Follows() {
 		s.repairs.Add(i)

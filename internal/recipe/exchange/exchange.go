@@ -13,10 +13,12 @@
 //	bases.go     the previous version's files
 //	blocks.go    the delta that spares its receiver a read
 //	pack.go      the delta of a pack
+//	proof.go     the hash by which a delta is known to have given its sender's bytes
 //	cache.go     the recipes that are kept
 package exchange
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"runtime"
@@ -46,6 +48,8 @@ type Config struct {
 	Last func(piece int) []byte
 	// Unread is nil unless the agent remembers its checks, and is then depot.Patching.Unread. Small changes are then sent as recipe.Blocks.
 	Unread func(piece int, data []byte, changed []int64, patch func(digest.Part) (digest.Part, bool)) (forget func())
+	// Remembered, if not nil, is depot.Patching.Remembered.
+	Remembered func(piece int) digest.Part
 	// OpenBase opens the previous version of a file, for reading.
 	OpenBase func(file int) (f File, size int64, err error)
 	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
@@ -74,15 +78,16 @@ type Totals struct {
 
 // An Exchange serves one peer in one job. Its methods may be called concurrently.
 type Exchange struct {
-	job       *job.Job
-	readPiece func(int, int, []byte) error
-	root      func(int) dataset.Hash
-	last      func(int) []byte
-	inPlace   func(int) []dataset.Hash
-	unread    func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
-	bases     *bases
-	cache     *cache
-	stop      context.CancelFunc
+	job        *job.Job
+	readPiece  func(int, int, []byte) error
+	root       func(int) dataset.Hash
+	last       func(int) []byte
+	inPlace    func(int) []dataset.Hash
+	unread     func(int, []byte, []int64, func(digest.Part) (digest.Part, bool)) func()
+	remembered func(int) digest.Part
+	bases      *bases
+	cache      *cache
+	stop       context.CancelFunc
 
 	encoders    chan *encoder
 	decoders    chan *decoder
@@ -114,6 +119,9 @@ func New(cfg Config) *Exchange {
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	if x.inPlace, x.last, x.unread = cfg.InPlace, cfg.Last, cfg.Unread; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
 		x.inPlace = func(int) []dataset.Hash { return nil }
+	}
+	if x.remembered = cfg.Remembered; x.remembered == nil {
+		x.remembered = func(int) digest.Part { return nil }
 	}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
@@ -226,12 +234,12 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	core(e)
 }
 
-// unmoved returns the root that a piece has in its place, if that has this check. The piece is no pack.
-func (x *Exchange) unmoved(piece int, check wire.Check) []dataset.Hash {
-	if roots := x.inPlace(piece); roots != nil && wire.CheckOf(roots[0]) == check {
-		return roots
+// unmoved returns the root that a piece has in its place, if a delta says that the piece is as it was, and its proof bears that out. The piece is no pack.
+func (x *Exchange) unmoved(d *decoder, piece int, made, proof []byte) []dataset.Hash {
+	if at := x.job.Layout.Piece(piece); x.inPlace(piece) == nil || !d.IsUnmoved(made, at.Offset, at.Size) {
+		return nil
 	}
-	return nil
+	return x.provedInPlace(piece, proof)
 }
 
 // A baseOf is the base for one piece's delta.
@@ -255,7 +263,8 @@ func (b baseOf) ReadAt(buf []byte, offset int64) (int, error) {
 // decode reports whether a recipe gave the piece that its sender has.
 func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(step.Event)) bool {
 	at, form := x.job.Layout.Piece(m.Index), compressed
-	if recipe.UsesBase(m.Data) {
+	made, proof := cutProof(m.Data)
+	if recipe.UsesBase(made) {
 		form = delta
 	}
 	d := <-x.decoders
@@ -264,11 +273,11 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 	var b *base
 	var unread []dataset.Hash
 	copied, err := at.Size, error(nil)
-	blocks, isBlocks := recipe.ParseBlocks(m.Data, at.Offset, at.Size)
+	blocks, isBlocks := recipe.ParseBlocks(made, at.Offset, at.Size)
 	if form == compressed {
-		copied, err = d.Decode(d.piece, m.Data, nil)
+		copied, err = d.Decode(d.piece, made, nil)
 	} else if at.Pack {
-		unread, copied, err = x.decodePack(d, m.Index, m.Data)
+		unread, copied, err = x.decodePack(d, m.Index, made)
 	} else if b = x.bases.acquire(m.Index); b == nil {
 		return false
 	} else if isBlocks {
@@ -276,9 +285,8 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		unread, done, err = x.decodeBlocks(b, m.Index, d.piece, blocks)
 		copied -= len(blocks.Changed) * digest.BlockSize
 		defer done()
-	} else if unread = x.unmoved(m.Index, m.Check); unread == nil || !d.IsUnmoved(m.Data, at.Offset, at.Size) { // the sender has compared the bytes
-		unread = nil
-		copied, err = d.Decode(d.piece, m.Data, baseOf{x, b, m.Index})
+	} else if unread = x.unmoved(d, m.Index, made, proof); unread == nil {
+		copied, err = d.Decode(d.piece, made, baseOf{x, b, m.Index})
 	}
 	if b != nil {
 		defer x.bases.release(b)
@@ -292,7 +300,10 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 	} else {
 		e = step.Receive(x.job, id, p)
 	}
-	if !e.Copy.Intact() || isBlocks && e.Copy.Root() != blocks.Root {
+	root, stays := e.Copy.Root(), unread != nil && !at.Pack && !isBlocks
+	if !e.Copy.Intact() || isBlocks && root != blocks.Root {
+		return false
+	} else if form == delta && !stays && !bytes.Equal(proof, x.proofOf(m.Index, root, step.DigestPart(e, step.Held{Index: m.Index, Root: root}), d.piece)) {
 		return false
 	}
 	if b != nil {
@@ -301,8 +312,8 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		}
 	}
 	// The recipe is kept under the root that it gave here, so it is served only if the core stores that root.
-	if tried := at.Pack || isBlocks || unread == nil; tried && x.root(m.Index) == (dataset.Hash{}) {
-		x.cache.keep(key{m.Index, form}, e.Copy.Root(), m.Data)
+	if (!stays || x.hasWeakRoot(m.Index)) && x.root(m.Index) == (dataset.Hash{}) { // any other that stays is made again without a read
+		x.cache.keep(key{m.Index, form}, root, m.Data)
 	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
 	e.Wire, e.Wasted = len(m.Data), int(l.wasted.Swap(0))

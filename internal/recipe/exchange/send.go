@@ -154,14 +154,14 @@ func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
 		}
 		if made != nil {
 			b.stay(at)
-			x.cache.keep(k, root, made)
+			x.cache.keep(k, root, x.withProof(made, piece, root, data))
 			return
 		}
 	}
 	if !b.luck.worthTrying() {
 		x.cache.keep(k, root, nil)
 	} else if made, final := e.delta(data, at, b); final {
-		x.cache.keep(k, root, made)
+		x.cache.keep(k, root, x.withProof(made, piece, root, data))
 	}
 }
 
@@ -184,7 +184,7 @@ func (e *encoder) delta(data []byte, at dataset.Piece, b *base) (made []byte, fi
 // encode caches a recipe, or the word that none is worth having, unless a later try may do better.
 func (x *Exchange) encode(k key, root dataset.Hash, b *base) {
 	at := x.job.Layout.Piece(k.piece)
-	unmoved := b != nil && slices.Equal(x.inPlace(k.piece), []dataset.Hash{root})
+	unmoved := b != nil && !x.hasWeakRoot(k.piece) && slices.Equal(x.inPlace(k.piece), []dataset.Hash{root})
 	if b != nil && !unmoved && !b.luck.worthTrying() {
 		x.cache.keep(k, root, nil)
 		return
@@ -196,11 +196,11 @@ func (x *Exchange) encode(k key, root dataset.Hash, b *base) {
 	defer func() { x.encoders <- e }()
 	e.piece = slices.Grow(e.piece[:0], at.Size)[:at.Size]
 	if unmoved {
-		x.cache.keep(k, root, e.Unmoved(e.piece, at.Offset))
+		x.cache.keep(k, root, x.withProof(e.Unmoved(e.piece, at.Offset), k.piece, root, e.piece))
 		return
 	} else if k.form == delta && at.Pack {
 		if made, read, err := x.encodePack(e, k.piece); err == nil && (made == nil || read == root) {
-			x.cache.keep(k, root, made)
+			x.cache.keep(k, root, x.withProof(made, k.piece, root, e.piece))
 		}
 		return
 	} else if x.readPiece(k.piece, 0, e.piece) != nil {
@@ -217,6 +217,6 @@ func (x *Exchange) encode(k key, root dataset.Hash, b *base) {
 	}
 	// A rotten piece goes raw, for the receiver to complain of. Its recipe would outlive the repair.
 	if made == nil || x.job.Root(k.piece, e.piece) == root {
-		x.cache.keep(k, root, made)
+		x.cache.keep(k, root, x.withProof(made, k.piece, root, e.piece))
 	}
 }
