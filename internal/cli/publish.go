@@ -78,7 +78,7 @@ The repository remembers --peers and --chunk-size for the next release.`,
 	// Finds damage in the repository, and gains no speed. Off, since it reads the whole folder and pays to read a whole release back.
 	// Give it when nodes find that a release does not match its seal. See journal/repository.md.
 	f.BoolVar(&p.Rehash, "rehash", false, "read every file, read back the repository's copy of each, and upload again whatever is damaged")
-	f.StringSliceVar(&p.allow, "allow", nil, "with the `KIND` unmounted, publish although a disk that held files of the last release is not mounted")
+	f.StringSliceVar(&p.allow, "allow", nil, "publish although a guard of this `KIND` refuses. unmounted: a disk that held files of the last release is not mounted. private: users who cannot read all of DIR can read the repository's folder")
 	p.cut.register(f)
 	p.repositoryFlags.register(f)
 	return cmd

@@ -20,13 +20,13 @@ const (
 	OwnerRead  = 0o400
 	OwnerWrite = 0o200
 	OwnerExec  = 0o100
-	setgid     = 0o2000
+	Setgid     = 0o2000
 )
 
 // withoutGroup is for a file that can't be given its group. The members of that
 // group become others, who therefore get no more than they had.
 func (a Access) withoutGroup() Access {
-	a.Perm = a.Perm&^(setgid|0o077) | a.Perm&(a.Perm>>3)&0o007
+	a.Perm = a.Perm&^(Setgid|0o077) | a.Perm&(a.Perm>>3)&0o007
 	if a.ACL != "" { // which may have shut somebody out
 		a.Perm &^= 0o007
 	}
@@ -51,8 +51,8 @@ func (a Access) Succeeding(wasFolder, isFolder bool) Access {
 // Within returns the access that something new, made on the stage with access a,
 // would have had if it had been made in a folder with access dir.
 func (a Access) Within(dir Access, isFolder bool) Access {
-	a.Perm &^= setgid
-	if dir.Perm&setgid != 0 {
+	a.Perm &^= Setgid
+	if dir.Perm&Setgid != 0 {
 		a.Group = dir.Group
 	}
 	switch {
@@ -63,7 +63,7 @@ func (a Access) Within(dir Access, isFolder bool) Access {
 	}
 	a.ACL, a.DefaultACL = dir.DefaultACL, ""
 	if isFolder {
-		a.Perm, a.DefaultACL = a.Perm|dir.Perm&setgid, dir.DefaultACL
+		a.Perm, a.DefaultACL = a.Perm|dir.Perm&Setgid, dir.DefaultACL
 	} else {
 		a.Perm &^= AllExec
 	}

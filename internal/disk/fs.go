@@ -14,7 +14,7 @@ import (
 type FS interface {
 	// Resolve returns an absolute name with its symbolic links followed, as far as it exists.
 	Resolve(name string) (string, error)
-	// OpenFile takes os.O_RDONLY, or os.O_RDWR with O_CREATE and O_EXCL.
+	// OpenFile takes os.O_RDONLY, or os.O_RDWR with O_CREATE, O_EXCL and OwnerOnly.
 	OpenFile(name string, flag int) (File, error)
 	// ReadStored reads past the page cache, until buf is full or the file ends. The
 	// offset, and buf's address and length, are multiples of 4096.
@@ -41,7 +41,7 @@ type FS interface {
 	Link(from, to string) error
 	Access(name string) (Access, error)
 	// SetAccess keeps the owner if this user may not give files away. If it
-	// must keep the group too, that group gets no access.
+	// must keep the group too, that group gets no access. It makes no file setuid or setgid.
 	SetAccess(name string, a Access) error
 	// SetTime sets the modification time of a file, a folder or a link itself, in nanoseconds.
 	SetTime(name string, modified int64) error
@@ -54,6 +54,9 @@ type FS interface {
 	// It returns ErrLocked if someone else holds the lock.
 	Lock(name string) (io.Closer, error)
 }
+
+// OwnerOnly has OpenFile create a file that no other user can open.
+const OwnerOnly = 1 << 30
 
 // A File is an open file of an FS.
 type File interface {

@@ -110,6 +110,12 @@ func (o osFS) SetAccess(name string, a Access) error {
 	}
 	defer f.Close()
 	return f.call("set the permissions of", func(fd int) error {
+		var st unix.Stat_t
+		if err := unix.Fstat(fd, &st); err != nil {
+			return err
+		} else if st.Mode&unix.S_IFMT != unix.S_IFDIR {
+			a.Perm &= fs.ModePerm
+		}
 		if unix.Fchown(fd, a.Owner, a.Group) != nil && unix.Fchown(fd, -1, a.Group) != nil {
 			a = a.withoutGroup()
 		}

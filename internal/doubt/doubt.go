@@ -23,6 +23,7 @@ const (
 	OutwardLinks Kind = "outward-links"
 	HangUp       Kind = "hang-up"
 	OldPointer   Kind = "old-pointer"
+	Private      Kind = "private"
 )
 
 type description struct {
@@ -40,6 +41,7 @@ var kinds = []description{
 	{OutwardLinks, "if the seal was made with --copy-unsafe-links", "follow a link out of a path's tree to a file that the manifest names"},
 	{HangUp, "if the server is meant to hang up on this name", "count it as a denial when a web server hangs up on a name that starts with a dot"},
 	{OldPointer, "if the repository was restored from a backup, or is another repository", "follow, once, a repository's pointer that is older than one which the output has followed"},
+	{Private, "if the repository's readers may have all of the data", "publish to a folder that users can read who cannot read all of the data"},
 }
 
 // index returns the kind's place in kinds, or -1.

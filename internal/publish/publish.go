@@ -49,10 +49,11 @@ func (r *Repository) Publish(ctx context.Context, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r.guardFolder(t)
 	if err := r.probe(ctx); err != nil {
 		return Result{}, err
 	} else if err := r.hash(ctx, t, o); err != nil {
+		return Result{}, err
+	} else if err := r.guardAccess(t, o); err != nil { // again, as the folder may have been made or opened meanwhile
 		return Result{}, err
 	} else if s.version == "" {
 		if err := t.stoodStill(); err != nil {
@@ -108,20 +109,12 @@ func (r *Repository) survey(ctx context.Context, o Options) (*tree, *state, erro
 	}
 	if err = t.follow(e, o); err != nil {
 		return nil, nil, err
+	} else if err = r.guardAccess(t, o); err != nil {
+		return nil, nil, err
 	} else if t.cut = t.chooseCut(o, s.list.Cut); !o.OwnMemoryLimit {
 		err = checkLimits(t.subject.Listed, t.cut)
 	}
 	return t, s, err
-}
-
-// guardFolder keeps a new repository in a folder as private as the data. Whoever can read a repository can read all of it.
-func (r *Repository) guardFolder(t *tree) {
-	folder, isFolder := r.Store.(*storage.Folder)
-	if name := t.private(); isFolder && name != "" {
-		if folder.Private = true; folder.Public() {
-			r.Log.Warn("other users may not read all of the data, but they can read all of the repository; close its folder if that matters", "such_as", name)
-		}
-	}
 }
 
 // checkName refuses a release whose name has been given to other content.

@@ -78,10 +78,13 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 		default:
 			if target, err := os.Readlink(f.path(name)); err == nil && dataset.SafeLink(name, target) {
 				f.links[name] = target
-			} else if dataset.ValidLink(target) && !o.CopyUnsafeLinks {
+			} else if e.mode&fs.ModeSymlink == 0 || o.CopyUnsafeLinks {
+				f.Skipped = append(f.Skipped, name)
+			} else if dataset.ValidLink(target) {
 				f.links[name], f.Outward = target, append(f.Outward, name)
 			} else {
-				f.Skipped = append(f.Skipped, name)
+				return cmp.Or(err, fmt.Errorf("in %s, the link %q cannot be recorded, as its target is not UTF-8 or is longer than %d bytes; "+
+					"change or remove it, or add --copy-unsafe-links to take what it leads to", root, name, dataset.MaxPathBytes))
 			}
 		}
 		return nil

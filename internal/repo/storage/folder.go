@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -32,6 +33,7 @@ type Folder struct {
 	// FUSE says that a rename which fails may delete its target, as under libfuse. See swapAlone.
 	FUSE bool
 
+	making   sync.Mutex // held to make a folder
 	mu       sync.Mutex
 	unsynced map[string]bool // the folders whose names must be made durable before the next Swap
 }
@@ -40,12 +42,6 @@ type Folder struct {
 func NewFolder(fsys disk.FS, root string) (*Folder, error) {
 	root, err := fsys.Resolve(root)
 	return &Folder{fsys: fsys, root: path.Clean(root), unsynced: map[string]bool{}}, err
-}
-
-// Public reports whether the folder exists, and every user who can reach it may enter it.
-func (f *Folder) Public() bool {
-	info, err := f.fsys.Stat(f.root)
-	return err == nil && info.Perm&0o001 != 0
 }
 
 func (f *Folder) path(key string) string { return path.Join(f.root, key) }
@@ -70,28 +66,6 @@ func (f *Folder) Open(_ context.Context, key string) (io.ReadCloser, error) {
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(file, 0, math.MaxInt64), file}, nil
-}
-
-// conform gives a new file the pointer's permissions, or opens a folder to whoever may use the pointer. Otherwise one
-// command under another umask would shut a web server out of every release.
-func (f *Folder) conform(name string) error {
-	pointer, exists, err := disk.Stat(f.fsys, f.path(repo.PointerName))
-	if !exists {
-		return err
-	}
-	info, err := f.fsys.Stat(name)
-	want := pointer.Perm & (disk.AllRead | disk.AllWrite)
-	if info.Type.IsDir() {
-		want |= info.Perm | want&disk.AllRead>>2
-	}
-	if err != nil || info.Perm == want {
-		return err
-	}
-	access, err := disk.AccessOf(f.fsys, name, info)
-	if access.Perm = want; err == nil {
-		err = f.fsys.SetAccess(name, access)
-	}
-	return err
 }
 
 func hashOf(data []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(data)) }
@@ -131,10 +105,17 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBytes]byte) }}
 
 // write makes a new file durably, but for its name.
 func (f *Folder) write(ctx context.Context, name string, size int64, body io.Reader) (err error) {
-	const flags = os.O_RDWR | os.O_CREATE | os.O_EXCL
+	model, err := f.model()
+	if err != nil {
+		return err
+	}
+	flags := os.O_RDWR | os.O_CREATE | os.O_EXCL
+	if model != nil && !model.OpenToAll(disk.Read) { // whoever opened the file before conform could read all that follows
+		flags |= disk.OwnerOnly
+	}
 	file, err := f.fsys.OpenFile(name, flags)
 	if disk.Missing(err) {
-		if err = f.makeFolder(path.Dir(name)); err == nil {
+		if err = f.makeFolder(path.Dir(name), model); err == nil {
 			file, err = f.fsys.OpenFile(name, flags)
 		}
 	}
@@ -142,7 +123,11 @@ func (f *Folder) write(ctx context.Context, name string, size int64, body io.Rea
 		return disk.Explain(err)
 	}
 	defer func() { err = disk.Explain(cmp.Or(err, file.Close())) }()
-	_ = f.conform(name) // a file system may have no modes, or the file may have been cleared away
+	if model != nil {
+		if err := f.conform(name, *model); err != nil && !disk.Missing(err) { // the caller finds out if it has been cleared away
+			return err
+		}
+	}
 	buf := copyBuffers.Get().(*[copyBytes]byte)
 	defer copyBuffers.Put(buf)
 	edited, _ := body.(Edited)
@@ -199,24 +184,6 @@ func holds(file disk.File, at int64, want, buf []byte) bool {
 	return bytes.Equal(buf[:n], want)
 }
 
-// makeFolder makes a folder and those above it.
-func (f *Folder) makeFolder(name string) error {
-	mkdir := f.fsys.Mkdir
-	if name == f.root && f.Private {
-		mkdir = f.fsys.Private
-	}
-	err := mkdir(name)
-	if disk.Missing(err) && name != "/" {
-		if err = f.makeFolder(path.Dir(name)); err == nil {
-			err = mkdir(name)
-		}
-	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	}
-	return err
-}
-
 // syncLater has the next Swap make a folder durable, with those above it. Another process may have made them, and been killed.
 func (f *Folder) syncLater(folder string) {
 	f.mu.Lock()
@@ -233,9 +200,6 @@ func (f *Folder) syncFolders() error {
 	syncs.SetLimit(16)
 	for folder := range f.unsynced {
 		syncs.Go(func() error {
-			if len(folder) > len(f.root) {
-				_ = f.conform(folder) // it may be another user's
-			}
 			if err := f.fsys.SyncDir(folder); len(folder) >= len(f.root) { // one above the top may be closed to this user, or on a read-only disk
 				return err
 			}
@@ -321,11 +285,21 @@ func lostRace(err error) error {
 }
 
 // List leaves out folders, and the lost+found of a disk that is given whole to the repository.
+// Once there is a pointer, it also leaves out whatever is in a folder that is not the repository's.
 func (f *Folder) List(ctx context.Context, visit func(Object) error) error {
-	return f.list(ctx, "", visit)
+	enters := func(folder string) bool { return folder != "lost+found" }
+	if _, made, err := disk.Stat(f.fsys, f.path(repo.PointerName)); err != nil {
+		return err
+	} else if made {
+		enters = ownFolder.MatchString
+	}
+	return f.list(ctx, "", enters, visit)
 }
 
-func (f *Folder) list(ctx context.Context, folder string, visit func(Object) error) error {
+// ownFolder matches the folders in which a repo.Key can lie.
+var ownFolder = regexp.MustCompile(`^(meta|data(/[0-9a-f]{2})?)$`)
+
+func (f *Folder) list(ctx context.Context, folder string, enters func(string) bool, visit func(Object) error) error {
 	names, err := f.fsys.ReadDir(f.path(folder))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -337,9 +311,9 @@ func (f *Folder) list(ctx context.Context, folder string, visit func(Object) err
 		key := path.Join(folder, name)
 		info, exists, err := disk.Stat(f.fsys, f.path(key))
 		switch {
-		case !exists || key == "lost+found":
+		case !exists || info.Type.IsDir() && !enters(key):
 		case info.Type.IsDir():
-			err = f.list(ctx, key, visit)
+			err = f.list(ctx, key, enters, visit)
 		default:
 			err = visit(objectOf(key, info.Size))
 		}

@@ -1,0 +1,65 @@
+package disk
+
+import "io/fs"
+
+// This file compares and translates who may read things of different kinds.
+
+// A Use is a set of permissions, in the place of those for others.
+type Use fs.FileMode
+
+// The ways to get at what a file or a folder holds.
+const (
+	Read   Use = 0o4
+	Enter  Use = 0o1
+	Browse     = Read | Enter
+)
+
+func (u Use) in(may fs.FileMode) bool { return fs.FileMode(u)&^may == 0 }
+
+// OpenToAll reports whether every user may do something.
+func (a Access) OpenToAll(u Use) bool {
+	rights, _ := a.rights()
+	for _, may := range rights {
+		if !u.in(may) {
+			return false
+		}
+	}
+	return u.in(a.Perm)
+}
+
+// Exceeds reports whether a may allow one use to somebody, apart from its owner, to whom b does not allow another.
+// It assumes nothing about who belongs to which group.
+func (a Access) Exceeds(ofA Use, b Access, ofB Use) bool {
+	if b.OpenToAll(ofB) {
+		return false
+	}
+	inA, _ := a.rights()
+	inB, _ := b.rights()
+	open := ofA.in(a.Perm)
+	for who, may := range inA {
+		isOwner := who.tag == tagNamedUser && int(who.id) == b.Owner
+		if ofA.in(may) && !ofB.in(inB[who]) && !isOwner {
+			return true
+		}
+		open = open || ofA.in(may) && who.tag == tagNamedGroup
+	}
+	for who, may := range inB { // a has to shut out by name whomever b does
+		if _, listed := inA[who]; !listed && !ofB.in(may) && (who.tag == tagNamedUser && open || ofA.in(a.Perm)) {
+			return true
+		}
+	}
+	return ofA.in(a.Perm) && !ofB.in(b.Perm)
+}
+
+// ForFolder returns the access of a folder that can be used by just those who can use a file with access a.
+func (a Access) ForFolder() Access {
+	folder := a
+	folder.Perm = a.Perm | a.Perm&AllRead>>2 | 0o700
+	if rights, _ := a.rights(); a.ACL != "" {
+		for who, may := range rights {
+			rights[who] = may | may&AllRead>>2
+		}
+		folder.ACL = folder.encode(rights)
+	}
+	return folder
+}
