@@ -136,20 +136,6 @@ func contentOf(sum digest.Sum, top fs.FileMode, files []dataset.File) string {
 	return digest.Sum(h.Sum(nil)).String()
 }
 
-// private returns a file or folder that other users may not read, or "" if there is none. The top folder is ".".
-func (t *tree) private() string {
-	const othersRead, othersEnter = 0o004, 0o001
-	if t.subject.TopMode&othersEnter == 0 {
-		return "."
-	}
-	for _, f := range t.subject.Listed {
-		if f.Mode.IsRegular() && f.Mode&othersRead == 0 || f.Mode.IsDir() && f.Mode&othersEnter == 0 {
-			return f.Name
-		}
-	}
-	return ""
-}
-
 // A watched file counts what is read of it.
 type watched struct {
 	*seal.OpenFile
