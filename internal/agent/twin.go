@@ -79,7 +79,7 @@ func (a *agent) dropNeighboursTwins() (dropped bool) {
 // tendTwin is called now and then while a finished version is served. It begins the twin once for each version.
 func (t *target) tendTwin(ctx context.Context) {
 	v := t.versions.current()
-	if t.versions.lowOnRoom() {
+	if free, size := t.versions.space(); free < size/10 { // other programs may need the room
 		t.dropAllTwins()
 		return
 	}
