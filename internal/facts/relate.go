@@ -223,7 +223,22 @@ func (j *Judge) Overtaken(file int, facts []Fact) func(Fact) bool {
 			}
 		}
 	}
+	summed := j.summedSince(file, facts)
 	return func(f Fact) bool {
-		return jobs != nil && (f.Why.Final || slices.Contains(jobs, f.Why.Job) || slices.Contains(seals, f.Why.Seal))
+		return summed(f) || jobs != nil && (f.Why.Final || slices.Contains(jobs, f.Why.Job) || slices.Contains(seals, f.Why.Seal))
 	}
+}
+
+// summedSince returns a function that reports whether a fact is a finished job's word for bytes that an unfinished job has since held to a hash.
+// That job may have mended them. Its facts name the right bytes wherever those lie, so a job with no hash of its own goes by them alone.
+func (j *Judge) summedSince(file int, facts []Fact) func(Fact) bool {
+	var proved Runs
+	for _, f := range facts {
+		if f.Why.Kind == Summed && !f.Why.Final && Proves(f.File.Checksum) && j.Same(file, f) && !j.void(f) {
+			proved.Add(f.Off, f.End())
+		}
+	}
+	is := j.job.Files[file]
+	replaced := Credulous(j.job) && j.seal == 0 && !Proves(is.Checksum) && is.Size > 0 && proved.Cover(0, is.Size)
+	return func(f Fact) bool { return replaced && f.Why.Final && !Proves(f.File.Checksum) && f.Why.Kind != Sealed }
 }

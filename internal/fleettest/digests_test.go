@@ -3,12 +3,15 @@ package fleettest
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
 	"testing"
+
+	"mete/internal/knownbug"
 )
 
 // sendDigestsWithReads has the vault give each read, but no HEAD or listing, the digest that published has for the file.
@@ -65,6 +68,22 @@ func TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADigestThatOnlyReadsShowReachesEveryPeerAmongLiars(t *testing.T) {
+	Run(t, 20, func(f *Fleet) {
+		f.Vault.Put("large", Chunks(1200, "large"))
+		f.Vault.Put("small", Chunks(17, "damaged"))
+		sendDigestsWithReads(f, map[string][]byte{"small": Chunks(17, "sound")})
+		f.Peers.Get("--faults", "byzantine", "--liars", "0.05", "--linger", "1m")
+		var broken error
+		for _, p := range f.Peers {
+			if p.Await(DoneEvent + "|does not match its"); p.Count(DoneEvent) > 0 {
+				broken = errors.Join(broken, fmt.Errorf("%s has published the damaged file", p.Name))
+			}
+		}
+		knownbug.Expect(f.T, "read-digest-unchecked-among-liars", broken)
+	})
 }
 
 func TestDigestsThatOnlyReadsShowCostOneRestartAndNoRead(t *testing.T) {

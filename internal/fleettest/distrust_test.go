@@ -80,12 +80,13 @@ func TestAMendedCopyDoesNotGoBackToAKeptVersionsDamage(t *testing.T) {
 }
 
 // As above, but the agent is stopped after it has mended the damage: while another file's
-// reads are still out, or once it has published the copy and has yet to compact its log of facts.
+// reads are still out, or once it has published the copy and has yet to compact its log of facts. The mended file may then be lost.
 func TestAMendOutlastsAStopBeforeTheSwitch(t *testing.T) {
 	t.Parallel()
 	for name, mend := range map[string]proof{"a hash": hashes, "a seal": vaultsSeal} {
-		for _, published := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, published: %t", name, published), func(t *testing.T) {
+		for n := range 4 {
+			published, lost := n%2 == 1, n >= 2
+			t.Run(fmt.Sprintf("%s, published: %t, lost: %t", name, published, lost), func(t *testing.T) {
 				Run(t, 1, func(f *Fleet) {
 					var damage Flipper
 					p := f.Peers[0]
@@ -121,6 +122,10 @@ func TestAMendOutlastsAStopBeforeTheSwitch(t *testing.T) {
 						for path, log := range uncompacted {
 							f.Must(os.WriteFile(path, log, 0o600))
 						}
+						staged = []string{filepath.Join(p.Out, "current", "a")}
+					}
+					for i := 0; lost && i < len(staged); i++ {
+						f.Must(os.Remove(staged[i]))
 					}
 					f.Vault.Put("release", []byte("3"))
 					p.Agent("--settle", "0s").Await(switchedEvent)
