@@ -5,6 +5,7 @@ package publish
 // several times in a row, while the store has answered other requests at once.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -133,5 +134,8 @@ func (r *Repository) readOnce(ctx context.Context, key repo.Key) ([]byte, error)
 		return nil, err
 	}
 	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, key.Size()+1))
+	const largestForeseen = 1 << 30
+	b := bytes.NewBuffer(make([]byte, 0, min(key.Size(), largestForeseen)+2*bytes.MinRead)) // a seal may be large, and to grow would triple its memory
+	_, err = b.ReadFrom(io.LimitReader(body, key.Size()+1))
+	return b.Bytes(), err
 }

@@ -106,6 +106,7 @@ func (h history) state() *state {
 
 // summary names the listed releases in order, with a star after the current one.
 func (h history) summary() string {
+	h.Helper()
 	s := h.state()
 	var names []string
 	for _, r := range s.list.Releases {
