@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/repo"
+	"mete/internal/repo/storage"
 )
 
 // Forget takes a release out of the list, be it finished or not, and deletes every object that no other release uses. It returns the
@@ -27,6 +28,11 @@ func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err 
 		return 0, err
 	}
 	r.Progress.begin("reading the other releases", 0)
+	if f.unknown != nil && f.addUsage(ctx, s, &f.used) == nil {
+		if unused, _ := f.unused(s, stored); len(unused) == 0 {
+			return 0, f.unknown
+		}
+	}
 	if err := withRoom(func() (err error) { s, err = f.newEpoch(ctx); return err }, f.waysToMakeRoom(ctx, stored)...); err != nil {
 		return 0, err
 	} else if f.damage != nil && f.unknown != nil {
@@ -35,14 +41,7 @@ func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err 
 		return 0, fmt.Errorf("%q is forgotten, but nothing was deleted, since it is not known what another release uses: %w; "+
 			"publish that release again with --rehash, or forget it, and then run this again", name, f.damage)
 	}
-	kept := s.metaKeys()
-	var doomed []string
-	for key, o := range stored {
-		if of := repo.Key(o.TempOf); of.Valid() && (has(stored, of) || !kept[of] && f.used.places[of] == nil) ||
-			repo.Key(key).Valid() && !kept[repo.Key(key)] && f.used.places[repo.Key(key)] == nil {
-			doomed, freed = append(doomed, key), freed+o.Size
-		}
-	}
+	doomed, freed := f.unused(s, stored)
 	err = r.deleteSurely(ctx, doomed)
 	if f.restoreRoom(ctx, s, stored); err != nil && f.unknown == nil {
 		return 0, fmt.Errorf("%q is forgotten, but some of its objects remain; run this again to delete them: %w", name, err)
@@ -67,14 +66,33 @@ type forget struct {
 	replaced, written []repo.Key
 }
 
-// newEpoch takes the name out of the list, and returns a state that it has read since. Unless there is damage, that has an epoch that it began.
-func (f *forget) newEpoch(ctx context.Context) (s *state, err error) {
+// unused returns the objects and temporary files of a listing that a state does not lead to, and their size. f.used must have its releases.
+func (f *forget) unused(s *state, stored map[string]storage.Object) (keys []string, bytes int64) {
+	kept := s.metaKeys()
+	for key, o := range stored {
+		if of := repo.Key(o.TempOf); of.Valid() && (has(stored, of) || !kept[of] && f.used.places[of] == nil) ||
+			repo.Key(key).Valid() && !kept[repo.Key(key)] && f.used.places[repo.Key(key)] == nil {
+			keys, bytes = append(keys, key), bytes+o.Size
+		}
+	}
+	return keys, bytes
+}
+
+// newEpoch takes the name out of the list. Unless there is damage, it returns a state that it has read since,
+// whose epoch began after the listing, and all of whose releases are in f.used.
+func (f *forget) newEpoch(ctx context.Context) (*state, error) {
 	if err := f.probe(ctx); err != nil {
 		return nil, err
 	}
 	for {
-		if s, err = f.change(ctx, func(s *state) error { return f.edit(ctx, s) }); err != nil || f.damage != nil || f.begun[s.Epoch] {
+		var ended string // the epoch
+		s, err := f.change(ctx, func(s *state) error { ended = s.Epoch; return f.edit(ctx, s) })
+		if err != nil || f.damage != nil || f.begun[s.Epoch] {
 			return s, err
+		}
+		// The store has acknowledged the write, and shows another command's. That must bear the write out.
+		if s.Epoch != ended && !s.has(f.name) && f.addUsage(ctx, s, &f.used) == nil {
+			return s, nil
 		}
 	}
 }
@@ -138,10 +156,15 @@ func (f *forget) unlist(s *state) error {
 	return nil
 }
 
-// knows reports whether a name is listed, unfinished or forgotten.
+// has reports whether a name is listed or unfinished.
+func (s *state) has(name string) bool {
+	return slices.ContainsFunc(s.list.Releases, named(name)) || slices.ContainsFunc(s.list.Unfinished, named(name))
+}
+
+// knows reports whether a state has a name, or has forgotten it.
 func (s *state) knows(name string) bool {
 	_, forgotten := s.list.Forgotten[name]
-	return forgotten || slices.ContainsFunc(s.list.Releases, named(name)) || slices.ContainsFunc(s.list.Unfinished, named(name))
+	return forgotten || s.has(name)
 }
 
 // metaKeys returns the objects in meta/ that a state names.

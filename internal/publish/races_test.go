@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"mete/internal/disk"
@@ -40,10 +41,12 @@ type cast struct {
 	history
 	commands map[string]command
 	contents map[string]files // by command
+	// checksAtOnce has a race make the calls that only check a write of objects straight after that write. Every order would otherwise be far too many.
+	checksAtOnce bool
 }
 
 func newCast(t *testing.T, store storage.Store, empty bool) cast {
-	c := cast{newHistory(t, store), map[string]command{}, map[string]files{}}
+	c := cast{newHistory(t, store), map[string]command{}, map[string]files{}, false}
 	old := files{"a": "only old has this"}
 	if !empty {
 		c.publish("old", old)
@@ -72,8 +75,22 @@ func (c cast) race(t *testing.T, words []string, judge func(outcome string)) tri
 	for _, word := range words {
 		tr.processes = append(tr.processes, func(gate func(call)) error {
 			r, planned := at(nil), false
+			var mu sync.Mutex
+			var last call // of those that are not reads
+			isCheck := func(next call) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				checks := next.op == "read" && last.op == "create" && next.key == last.key ||
+					next.op == "list" && (last.op == "create" || last.op == "delete") && (strings.HasPrefix(word, "forget") || !strings.HasSuffix(last.key, repo.ListKind))
+				if next.op != "read" {
+					last = next
+				}
+				return checks && c.checksAtOnce
+			}
 			r.Store = hooked{store, func(c call, do func() error) error {
-				if empty && planned {
+				if isCheck(c) {
+					return do()
+				} else if empty && planned {
 					return do() // the other races cover what follows the making of a repository
 				} else if c.op == "list" && r.Progress.Step() != nil && strings.HasPrefix(word, "publish") {
 					if planned, c.key = true, "data/"; empty { // a plan looks in meta/ only for what its state names
@@ -161,7 +178,11 @@ func TestEveryOrderOfTwoCommands(t *testing.T) {
 			}
 			if slow := strings.HasPrefix(c.b, "publish") && !c.empty; !*everyRace && (slow || !testsize.Full) {
 				someOrders(t, testsize.Pick(10, 100), start)
-			} else if t.Log(everyOrder(t, start), "orders"); len(seen) < len(c.outcomes) {
+				return
+			}
+			someOrders(t, 50, start)
+			cast.checksAtOnce = true
+			if t.Log(everyOrder(t, start), "orders"); len(seen) < len(c.outcomes) {
 				t.Errorf("only these outcomes occurred: %v", seen)
 			}
 		})

@@ -104,26 +104,32 @@ func (r *Repository) writeMeta(ctx context.Context, key repo.Key, b []byte) erro
 
 // load reads the state. Its error is repo.ErrNoRepository if there is no pointer.
 func (r *Repository) load(ctx context.Context) (*state, error) {
-	for {
-		s, err := r.readPointer(ctx)
-		if err != nil || s.List == "" {
-			return s, err
-		}
-		b, err := r.readMeta(ctx, s, s.List)
-		if err == errOvertaken {
-			continue
-		} else if errors.Is(err, repo.ErrDamaged) {
-			return nil, fmt.Errorf("%w; %s", err, repo.RestoreAdvice)
-		} else if err != nil {
-			return nil, err
-		}
-		list, err := repo.ParseList(s.List, b)
-		if err != nil {
-			return nil, err
-		}
-		s.list, s.readOnly = *list, cmp.Or(s.readOnly, repo.CheckWritable[repo.List](b))
+	s, err := r.readPointer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.withList(ctx, s)
+}
+
+// withList gives a state that has only its pointer its list too. It returns a later state if that list has been replaced.
+func (r *Repository) withList(ctx context.Context, s *state) (*state, error) {
+	if s.List == "" {
 		return s, nil
 	}
+	b, err := r.readMeta(ctx, s, s.List)
+	if err == errOvertaken {
+		return r.load(ctx)
+	} else if errors.Is(err, repo.ErrDamaged) {
+		return nil, fmt.Errorf("%w; %s", err, repo.RestoreAdvice)
+	} else if err != nil {
+		return nil, err
+	}
+	list, err := repo.ParseList(s.List, b)
+	if err != nil {
+		return nil, err
+	}
+	s.list, s.readOnly = *list, cmp.Or(s.readOnly, repo.CheckWritable[repo.List](b))
+	return s, nil
 }
 
 // loadOrEmpty is load, but returns the state of a new repository if the store is empty.
@@ -223,8 +229,12 @@ func (r *Repository) commit(ctx context.Context, s *state, list []byte) (now *st
 			}
 			return nil, false, failure
 		}
-		if now, err = r.load(ctx); err == nil && now.version != s.version {
-			return now, failure == nil || slices.Contains(writes, now.Write), nil
+		if now, err = r.readPointer(ctx); err == nil && slices.Contains(writes, now.Write) {
+			now.list = s.list
+			return now, true, nil
+		} else if err == nil && now.version != s.version {
+			now, err = r.withList(ctx, now)
+			return now, failure == nil, err
 		} else if err != nil && (s.version != "" || !errors.Is(err, repo.ErrNoRepository)) {
 			return nil, false, err
 		} else if stalls == 2*tries {

@@ -82,13 +82,13 @@ func (f *forget) waysToMakeRoom(ctx context.Context, stored map[string]storage.O
 	}
 }
 
-// restoreRoom puts back the catalog and the reserve, once objects have been deleted. s is the state in which the forget's epoch began.
+// restoreRoom puts back the catalog and the reserve, once objects have been deleted.
 func (f *forget) restoreRoom(ctx context.Context, s *state, stored map[string]storage.Object) {
 	if !f.cramped {
 		return
 	}
 	_, err := f.change(ctx, func(now *state) error {
-		if now.Epoch != s.Epoch { // the places may no longer be in use
+		if !f.begun[now.Epoch] { // the places may no longer be in use
 			return errNewEpoch
 		}
 		return f.addCatalog(ctx, now, f.inUse())
