@@ -29,7 +29,7 @@ type care struct {
 func (a *agent) lookAfterCurrent(ctx context.Context, scrub time.Duration) {
 	defer background(ctx, func(ctx context.Context) { a.keepScrubbing(ctx, scrub) })()
 	last, wasGone, hookOwed := a.versions.current(), false, a.Hook != ""
-	watchAccess, watchEntries := a.watchAccess(), a.watchEntries()
+	watchAccess, watchEntries, watchChoice := a.watchAccess(), a.watchEntries(), a.watchChoice()
 	look := func() {
 		if err := a.versions.follow(); err != nil {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
@@ -44,6 +44,7 @@ func (a *agent) lookAfterCurrent(ctx context.Context, scrub time.Duration) {
 	for backoff.Sleep(ctx, min(a.Every, checkWhileServing)) == nil {
 		look()
 		watchEntries()
+		watchChoice()
 		a.seekRepairs()
 		current := a.versions.current()
 		if !a.Status.Ready() && a.inOrder(current) {
@@ -102,6 +103,18 @@ func (a *agent) watchEntries() func() {
 				_ = store.DropEndedHolds(a.versions.path(v)) // the others have not ended
 			}
 		}
+	}
+}
+
+// watchChoice returns a function that has the main loop pick again if, during a roll-out, a restored backup brings back the choice of another release.
+func (a *agent) watchChoice() func() {
+	last := a.versions.chosen()
+	return func() {
+		chosen, other := a.versions.chosen(), *cmp.Or(a.care.other.Load(), new(""))
+		if chosen != last && other != "" && a.versions.nameOf(chosen) != other && !a.worksOn(chosen) {
+			a.freshness.ask()
+		}
+		last = chosen
 	}
 }
 

@@ -102,7 +102,7 @@ func TestTheVersionInUseIsRepairedAndStaysHeldWhicheverJobRuns(t *testing.T) {
 						} else {
 							r.Must(spoil(version))
 						}
-						if !Until(func() bool { return k.showsWhole("A") }) {
+						if !Until(func() bool { time.Sleep(time.Second); return k.showsWhole("A") }) {
 							k.Process.Await("the repair")
 						} else if !Until(func() bool { time.Sleep(time.Second); return r.saysReady() }) {
 							k.Process.Await("that it is ready")
@@ -461,4 +461,22 @@ func TestARollbackRunsNoHookOverItsOwnFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFolderThatIsRestoredDuringARolloutIsBroughtUpToDate(t *testing.T) {
+	runReleases(t, 1, nil, func(r releaser) {
+		k := r.keeper(r.Peers[0])
+		r.awaitFleet()
+		record, err := os.ReadFile(k.recordNote())
+		r.Must(err)
+		r.publish("B", "B")
+		r.awaitFleet()
+		r.publish("C", "C", "--no-switch")
+		r.point("C", "--to", "nobody")
+		r.awaitFleet()
+		time.Sleep(10 * time.Second)
+		k.turnTo("A")
+		r.Must(os.WriteFile(k.recordNote(), record, 0o600))
+		r.reach("B", k.Peer)
+	})
 }
