@@ -15,7 +15,7 @@ import (
 func TestAnAgentGoesOnBesideAStateFolderThatHasLostAllItsRecords(t *testing.T) {
 	killed := errors.New("killed in mid-sync")
 	a := loneAgent(t, func(node.Config) (*node.Node, func(), error) { return nil, nil, killed })
-	a.hook = startHook(t.Context(), "", a.versions, a.Log)
+	a.hook = startHook(t.Context(), "", a.versions, a.Log, a.makeRoom)
 	defer a.hook.stop()
 	s, err := a.observe(t.Context())
 	if err != nil {

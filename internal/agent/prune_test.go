@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	"mete/internal/state"
 )
 
@@ -114,34 +116,39 @@ func TestTheFormsOfKeep(t *testing.T) {
 }
 
 func TestWhoGetsTheRoomOfADisk(t *testing.T) {
-	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.close()
-	free, _ := s.space()
-	needs := func(tenths, published int64, granted bool) tenant {
-		need := free / 10 * tenths
-		return tenant{claim: claim{published: published, total: need, need: need, granted: granted, out: s.path(version{})}}
-	}
-	for name, c := range map[string]struct {
-		self, other tenant
-		goes        bool
-	}{
-		"both fit":                             {needs(3, 2, false), needs(3, 1, true), true},
-		"a later release is running":           {needs(7, 1, false), needs(7, 2, true), false},
-		"an earlier release is waiting":        {needs(7, 2, false), needs(7, 1, false), false},
-		"a later release is waiting":           {needs(7, 1, false), needs(7, 2, false), true},
-		"an earlier release cannot fit":        {needs(7, 2, false), needs(20, 1, false), true},
-		"it cannot fit, and another can":       {needs(20, 1, false), needs(7, 2, false), false},
-		"it may not fit, and nobody else asks": {needs(20, 1, false), tenant{}, true},
-		"pruned files are still open":          {needs(20, 1, false), tenant{freeing: time.Now().Add(time.Hour)}, false},
-		"the other is on another disk":         {needs(7, 2, false), tenant{device: 1, claim: needs(7, 1, true).claim}, true},
-	} {
-		a := &agent{versions: s}
-		room := Room{tenants: map[*agent]tenant{a: c.self, new(agent): c.other}}
-		if goes := room.grant(a) == nil; goes != c.goes {
-			t.Errorf("%s: the sync goes: %t", name, goes)
+	for unit, tenth := range map[string]disk.Space{"blocks": {Bytes: 1}, "inodes": {Inodes: 1}} {
+		out := filepath.Join(t.TempDir(), "out")
+		needs := func(tenths, published int64, turn claimTurn) tenant {
+			need := disk.Space{Bytes: tenth.Bytes * tenths, Inodes: tenth.Inodes * tenths}
+			return tenant{claim: claim{published: published, total: need, need: need, turn: turn, moved: time.Now().Add(time.Hour), out: out}}
+		}
+		stalled := needs(7, 1, hasTurn)
+		stalled.claim.moved = time.Now().Add(-stallsAfter)
+		for name, c := range map[string]struct {
+			self, other    tenant
+			goes, loseTurn bool
+		}{
+			"both fit":                             {needs(3, 2, waitsForTurn), needs(3, 1, hasTurn), true, false},
+			"a later release is running":           {needs(7, 1, waitsForTurn), needs(7, 2, hasTurn), false, false},
+			"an earlier release is waiting":        {needs(7, 2, waitsForTurn), needs(7, 1, waitsForTurn), false, false},
+			"a later release is waiting":           {needs(7, 1, waitsForTurn), needs(7, 2, waitsForTurn), true, false},
+			"an earlier release cannot fit":        {needs(7, 2, waitsForTurn), needs(20, 1, waitsForTurn), true, false},
+			"it cannot fit, and another can":       {needs(20, 1, waitsForTurn), needs(7, 2, waitsForTurn), false, false},
+			"it may not fit, and nobody else asks": {needs(20, 1, waitsForTurn), tenant{}, true, false},
+			"pruned files are still open":          {needs(20, 1, waitsForTurn), tenant{freed: time.Now().Add(time.Hour)}, false, false},
+			"the other is switching":               {needs(20, 1, waitsForTurn), tenant{busy: true}, false, false},
+			"the other is on another disk":         {needs(7, 2, waitsForTurn), tenant{device: 1, claim: needs(7, 1, hasTurn).claim}, true, false},
+			"the other has stalled":                {needs(7, 2, waitsForTurn), stalled, true, true},
+			"it has stalled, and both fit":         {needs(3, 2, waitsForTurn), stalled, true, false},
+		} {
+			a, other := new(agent), new(agent)
+			room := Room{tenants: map[*agent]tenant{a: c.self, other: c.other}}
+			if goes := room.grant(a, disk.Space{Bytes: 10, Inodes: 10}) == nil; goes != c.goes {
+				t.Errorf("%s, in %s: the sync goes: %t", name, unit, goes)
+			}
+			if room.moved(other); (room.checkTurn(other) != nil) != c.loseTurn {
+				t.Errorf("%s, in %s: the other should stop once it moves: %t", name, unit, c.loseTurn)
+			}
 		}
 	}
 }

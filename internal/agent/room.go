@@ -1,16 +1,17 @@
 package agent
 
+// This file orders the syncs that share a disk. It goes by estimates, so it never fails one. See makeroom.go for a disk that is full.
+
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -23,28 +24,36 @@ import (
 	"mete/internal/event"
 	"mete/internal/recipe/exchange"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
-// A Room shares the free space of each disk among the agents of one process.
+// A Room shares the free blocks and inodes of each disk among the agents of one process.
 //
 // A sync begins only when the disk has room for all of it, beside all that the running syncs still need. Until then it waits
 // and takes nothing. Otherwise two syncs could each take half of the room that one needs, and neither would finish.
 // Every node lets them go in the order in which their releases were published, so that each fleet has its members.
+// A sync that saves nothing for a while loses its turn. That also ends the wait of nodes that have chosen different orders.
 type Room struct {
 	Agents int // how many share it; a lone agent needs no account
 
 	mu      sync.Mutex
 	tenants map[*agent]tenant
+	freeing sync.Map // by device, the *sync.Mutex that is held to free room
 }
 
 // A tenant is what a Room knows of one agent.
 type tenant struct {
 	dataset string
 	device  uint64
-	size    int64 // of its last job; 0 if it has had none
-	claim   claim // zero unless a sync of its needs room
-	// freeing is when the room of the versions that it has just pruned will be free. Its job may have their files open until then, to make deltas.
-	freeing time.Time
+	size    disk.Space // of its last job; zero if it has had none
+	claim   claim      // zero unless a sync of its needs room
+	// busy says that its job is inheriting or switching, so that no other may take from its shelf.
+	busy bool
+	// base is the path of the version whose files its job may have open until retires, to make deltas.
+	base    string
+	retires time.Time
+	// freed is when the room of the last thing that it gave up came back, or will.
+	freed time.Time
 }
 
 // A claim is the room that one sync needs.
@@ -52,27 +61,34 @@ type claim struct {
 	dataset   string
 	published int64 // in Unix nanoseconds, by the vault's clock
 	out       string
-	total     int64 // the whole copy's
-	need      int64 // at most, when the claim was made
-	granted   bool
+	total     disk.Space // the whole copy's
+	need      disk.Space // at most, when the claim was made
+	turn      claimTurn
+	moved     time.Time // when the sync last began, or saved anything
 }
+
+type claimTurn int
+
+const (
+	waitsForTurn claimTurn = iota
+	hasTurn
+	lostTurn  // it runs, but had stalled, and another sync has been given its room
+	owesAWait // it has saved something since, so it must stop and wait
+)
+
+// stallsAfter is how long a sync that saves nothing keeps the room that it has yet to take.
+const stallsAfter = 30 * time.Second
+
+func (c claim) made() bool { return c.need != disk.Space{} }
 
 func (c claim) before(other claim) bool {
 	return cmp.Or(cmp.Compare(c.published, other.published), cmp.Compare(c.dataset, other.dataset), cmp.Compare(c.out, other.out)) < 0
 }
 
 // remaining is the room that the sync has yet to take. It visits each file of the unfinished copy.
-func (c claim) remaining() int64 {
-	left := c.total
-	_ = filepath.WalkDir(state.StagePath(c.out), func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				left -= info.Sys().(*syscall.Stat_t).Blocks * 512
-			}
-		}
-		return nil // what cannot be seen counts as needed
-	})
-	return max(min(left, c.need), 0)
+func (c claim) remaining() disk.Space {
+	left := c.total.Less(disk.Measure(state.StagePath(c.out), disk.Allocated))
+	return left.Less(left.Less(c.need))
 }
 
 // update changes what the Room knows of an agent.
@@ -87,7 +103,15 @@ func (r *Room) update(a *agent, change func(*tenant)) {
 	r.tenants[a] = t
 }
 
+func (r *Room) tenant(a *agent) tenant {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tenants[a]
+}
+
+// leave waits for any other agent that is taking from a's shelf.
 func (r *Room) leave(a *agent) {
+	a.closeShelf()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.tenants, a)
@@ -96,9 +120,51 @@ func (r *Room) leave(a *agent) {
 // release ends an agent's claim.
 func (r *Room) release(a *agent) { r.update(a, func(t *tenant) { t.claim = claim{} }) }
 
-// pruned notes that an agent's job has just pruned.
-func (r *Room) pruned(a *agent) {
-	r.update(a, func(t *tenant) { t.freeing = time.Now().Add(exchange.RetiredFor + time.Second) })
+// moved notes that an agent's sync is getting somewhere.
+func (r *Room) moved(a *agent) {
+	r.update(a, func(t *tenant) {
+		if t.claim.moved = time.Now(); t.claim.turn == lostTurn {
+			t.claim.turn = owesAWait
+		}
+	})
+}
+
+// errLostTurn ends a try that has come back to life while another sync has its room. The next begins at once, and waits.
+var errLostTurn = errors.New("another dataset has been given this sync's room")
+
+func (r *Room) checkTurn(a *agent) error {
+	if r.tenant(a).claim.turn != owesAWait {
+		return nil
+	} else if r.anyClaim(a) {
+		return errLostTurn
+	}
+	r.update(a, func(t *tenant) { t.claim.turn = hasTurn })
+	return nil
+}
+
+// done notes that an agent's copy is published, and so needs no more room.
+func (r *Room) done(a *agent) {
+	r.update(a, func(t *tenant) { t.claim, t.retires = claim{}, time.Now().Add(exchange.RetiredFor+time.Second) })
+}
+
+// closedFiles notes that an agent's node has stopped, so that the room of all that was deleted is back.
+func (r *Room) closedFiles(a *agent) {
+	r.update(a, func(t *tenant) {
+		if t.base = ""; t.freed.After(time.Now()) {
+			t.freed = time.Now()
+		}
+	})
+}
+
+// gaveUp notes that an agent has given up the room of something at a path.
+func (r *Room) gaveUp(a *agent, path string) {
+	r.update(a, func(t *tenant) {
+		if now := time.Now(); path == t.base && t.retires.After(now) {
+			t.freed = t.retires
+		} else if now.After(t.freed) {
+			t.freed = now
+		}
+	})
 }
 
 // siblings returns the links to the versions in use of all the other agents, on any disk.
@@ -132,37 +198,55 @@ func (r *Room) neighboursLocked(a *agent) map[*agent]tenant {
 
 // anyClaim reports whether another sync on a's disk needs room.
 func (r *Room) anyClaim(a *agent) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(r.neighbours(a))), func(t tenant) bool { return t.claim.need > 0 })
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.neighbours(a))), func(t tenant) bool { return t.claim.made() })
 }
 
-// grant lets a's sync begin, or else returns the datasets that it waits for. A sync that does not fit even by itself
-// is tried when no other is running or would fit, since its need is only an upper bound.
-func (r *Room) grant(a *agent) (ahead []string) {
+// grant lets a's sync begin on a disk with so much free, or else returns the datasets that it waits for. A sync that does not fit
+// even by itself is tried when no other needs any room, since its need is only an upper bound.
+func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	self := r.tenants[a]
-	free, size := a.versions.space()
+	self, all := r.tenants[a], r.tenants[a].claim.need
 	var running []claim
-	left, fits := free-self.claim.need, self.claim.need <= free
-	for _, other := range r.neighboursLocked(a) {
-		c, otherFits := other.claim, other.claim.need <= free
-		if c.granted {
+	var stalled []*agent
+	fits := all.Fits(free)
+	for neighbour, other := range r.neighboursLocked(a) {
+		c, otherFits := other.claim, other.claim.need.Fits(free)
+		switch {
+		case !c.made():
+			if other.busy || time.Now().Before(other.freed) { // room is on its way
+				ahead = append(ahead, other.dataset)
+			}
+		case c.turn == hasTurn && (other.busy || time.Since(c.moved) < stallsAfter):
 			running = append(running, c)
-		} else if c.need == 0 && time.Now().Before(other.freeing) {
-			ahead = append(ahead, other.dataset)
-			continue
-		} else if c.need == 0 || fits && !otherFits || fits == otherFits && self.claim.before(c) {
-			continue
+		case c.turn == hasTurn:
+			stalled = append(stalled, neighbour)
+		case c.turn == waitsForTurn && (otherFits && !fits || fits == otherFits && c.before(self.claim)):
+			all, ahead = all.Plus(c.need), append(ahead, c.dataset)
 		}
-		left, ahead = left-c.need, append(ahead, c.dataset)
 	}
-	for i := 0; i < len(running) && left < 0; i++ {
-		left += running[i].need - running[i].remaining()
+	for _, c := range running {
+		all = all.Plus(c.need)
 	}
-	if left < 0 && ahead != nil && size > 0 {
+	for i := 0; i < len(running) && !all.Fits(free); i++ {
+		left := running[i].remaining()
+		if all = all.Less(running[i].need.Less(left)); left != (disk.Space{}) {
+			ahead = append(ahead, running[i].dataset)
+		}
+	}
+	if !all.Fits(free) && ahead != nil {
+		slices.Sort(ahead)
 		return ahead
 	}
-	self.claim.granted = true
+	for _, neighbour := range stalled {
+		if other := r.tenants[neighbour]; all.Plus(other.claim.need).Fits(free) {
+			all = all.Plus(other.claim.need)
+		} else {
+			other.claim.turn = lostTurn
+			r.tenants[neighbour] = other
+		}
+	}
+	self.claim.turn, self.claim.moved = hasTurn, time.Now()
 	r.tenants[a] = self
 	return nil
 }
@@ -173,38 +257,53 @@ const (
 	longestGathering = 10 * time.Second
 )
 
-// awaitRoom returns when the working version may take its room, or ctx has ended. model is the version that it may share files with.
-func (t *target) awaitRoom(ctx context.Context, model version) error {
-	total := roomFor(t.job.Files, func(*dataset.File) bool { return true })
-	t.Room.update(t.agent, func(self *tenant) { self.dataset, self.device, self.size = t.host.Name(), t.versions.device(), total })
+// awaitRoom returns when the working version may take its room, or ctx has ended. model is the version that it may share files with,
+// and base is the path of the one that it makes deltas against.
+func (t *target) awaitRoom(ctx context.Context, model version, base string) error {
+	total := store.RoomFor(t.job.Files, t.policy.Holes, func(int) bool { return true })
+	name, device := cmp.Or(t.host.Name(), t.versions.dir), t.versions.device()
+	t.Room.update(t.agent, func(self *tenant) {
+		self.dataset, self.device, self.size, self.base = name, device, total, base
+	})
 	if t.Room.Agents < 2 || !gone(t.versions.path(t.working)) {
+		t.Room.release(t.agent)
 		return nil
 	}
-	c := claim{dataset: t.host.Name(), published: t.release.published(), out: t.versions.path(t.working), total: total, need: total}
+	c := claim{dataset: name, published: t.release.published(), out: t.versions.path(t.working), total: total, need: total}
 	if last, _, _, err := depot.Stored(t.versions.path(model)); err == nil && t.mayLink(model, t.working) {
 		find := dataset.NewIndex(last.Files).Finder()
-		c.need = roomFor(t.job.Files, func(f *dataset.File) bool {
-			at, had := find(f.Name)
-			return !had || !last.Files[at].Same(*f)
+		c.need = store.RoomFor(t.job.Files, t.policy.Holes, func(file int) bool {
+			at, had := find(t.job.Files[file].Name)
+			return !had || !last.Files[at].Same(t.job.Files[file])
 		})
 	}
-	if c.need = c.remaining(); c.need == 0 {
+	c.need = c.remaining()
+	var goesOn bool // room has been made for it, which no other sync may take
+	t.Room.update(t.agent, func(self *tenant) {
+		if goesOn = self.claim.turn == hasTurn && self.claim.out == c.out; goesOn {
+			c.turn, c.moved = hasTurn, time.Now()
+		}
+		self.claim = c
+	})
+	if goesOn || !c.made() {
 		return nil
 	}
-	t.Room.update(t.agent, func(self *tenant) { self.claim = c })
+	t.openShelf(jobStopped)
+	defer t.closeShelf()
 	t.gatherClaims(ctx, c)
-	if free, _ := t.versions.space(); c.need > free {
+	if !c.need.Fits(t.versions.free()) {
 		t.dropNeighboursTwins()
 	}
 	for said := false; ; said = true {
 		began := time.Now()
-		ahead := t.Room.grant(t.agent)
+		ahead := t.Room.grant(t.agent, t.versions.free())
 		if ahead == nil {
 			return nil
-		} else if !said && t.dropNeighboursTwins() && t.Room.grant(t.agent) == nil {
+		} else if !said && t.dropNeighboursTwins() && t.Room.grant(t.agent, t.versions.free()) == nil {
 			return nil
 		} else if !said {
-			why := fmt.Sprintf("this sync needs up to %s, and the disk has no room for that until these datasets are done: %s", humanize.Bytes(uint64(c.need)), strings.Join(ahead, ", "))
+			why := fmt.Sprintf("this sync needs up to %s and %d inodes, and the disk has no room for that until these datasets are done: %s",
+				humanize.Bytes(uint64(c.need.Bytes)), c.need.Inodes, strings.Join(ahead, ", "))
 			t.Status.SetWaiting(why)
 			t.Report(event.Event{Event: event.Waiting, Reason: why})
 		}
@@ -221,41 +320,20 @@ func (t *target) gatherClaims(ctx context.Context, c claim) {
 	defer cancel()
 	others, all := t.Room.neighbours(t.agent), c.need
 	for _, other := range others {
-		all += cmp.Or(other.size, c.total)
+		all = all.Plus(cmp.Or(other.size, c.total))
 	}
-	if free, size := t.versions.space(); all <= free || size == 0 {
+	if all.Fits(t.versions.free()) {
 		return
 	}
 	for other, was := range others {
-		if was.size > 0 && was.claim.need == 0 {
+		if was.size != (disk.Space{}) && !was.claim.made() {
 			other.freshness.ask()
 		}
 	}
 	for other := range others {
-		for !other.stalled.Load() && !other.freshness.upToDate() && t.Room.neighbours(t.agent)[other].claim.need == 0 && backoff.Sleep(ctx, roomPoll/4) == nil {
+		for !other.stalled.Load() && !other.freshness.upToDate() && !t.Room.tenant(other).claim.made() && backoff.Sleep(ctx, roomPoll/4) == nil {
 		}
 	}
-}
-
-// checkRoom fails a sync that has inherited what it can and still cannot fit, before it fills a disk that other datasets need.
-func (t *target) checkRoom() error {
-	var c claim
-	if t.Room.update(t.agent, func(self *tenant) { c = self.claim }); !c.granted || len(t.Room.neighbours(t.agent)) == 0 {
-		return nil
-	} else if free, size := t.versions.space(); size > 0 && c.need > free && c.remaining() > free {
-		return disk.Explain(fmt.Errorf("this sync needs %s more: %w", humanize.Bytes(uint64(c.remaining()-free)), syscall.ENOSPC))
-	}
-	return nil
-}
-
-// roomFor adds up the blocks that some of the files take.
-func roomFor(files []dataset.File, counts func(*dataset.File) bool) (bytes int64) {
-	for i := range files {
-		if f := &files[i]; !f.Seal && counts(f) {
-			bytes += (f.Size + disk.Block - 1) / disk.Block * disk.Block
-		}
-	}
-	return bytes
 }
 
 // published is a time that every node sees alike, and that is usually when the release was published.
@@ -272,19 +350,24 @@ func (s *observation) published() int64 {
 
 // place returns the folder of the versions, or the one that it will be made in.
 func (s *versions) place() string {
-	if gone(s.pin.Target) {
-		return filepath.Dir(s.pin.Target)
+	s.mu.Lock()
+	folder := s.pin.Target
+	if s.mu.Unlock(); gone(folder) {
+		return filepath.Dir(folder)
 	}
-	return s.pin.Target
+	return folder
 }
 
-// space returns the free bytes and the size of the versions' disk. Both are 0 where the disk does not say.
-func (s *versions) space() (free, size int64) {
-	var volume unix.Statfs_t
-	if unix.Statfs(s.place(), &volume) != nil {
-		return 0, 0
-	}
-	return int64(volume.Bavail) * int64(volume.Bsize), int64(volume.Blocks) * int64(volume.Bsize)
+// free returns the free room of the versions' disk.
+func (s *versions) free() disk.Space {
+	free, _ := disk.FreeSpace(s.place())
+	return free
+}
+
+// freeUnder reports whether less than one nth of the disk's blocks or of its inodes is free.
+func (s *versions) freeUnder(nth int64) bool {
+	free, size := disk.FreeSpace(s.place())
+	return !disk.Space{Bytes: size.Bytes / nth, Inodes: size.Inodes / nth}.Fits(free)
 }
 
 func (s *versions) device() uint64 {

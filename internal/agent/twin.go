@@ -79,7 +79,7 @@ func (a *agent) dropNeighboursTwins() (dropped bool) {
 // tendTwin is called now and then while a finished version is served. It begins the twin once for each version.
 func (t *target) tendTwin(ctx context.Context) {
 	v := t.versions.current()
-	if free, size := t.versions.space(); free < size/10 { // other programs may need the room
+	if t.versions.freeUnder(10) { // other programs may need the room
 		t.dropAllTwins()
 		return
 	}
@@ -125,7 +125,7 @@ func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(str
 	}
 	began := time.Now()
 	return replica.BuildTwin(root, store.TwinPlan{Copy: worthCopying, Link: a.HardLinks, Overrides: overrides, Step: func() error {
-		if free, size := a.versions.space(); free < size/8 {
+		if a.versions.freeUnder(8) {
 			return errNoRoomForTwin
 		}
 		err := a.Checks.Rest(ctx, time.Since(began))

@@ -14,15 +14,13 @@ import (
 	"mete/internal/state"
 )
 
-// takeHints returns what the job's seal says that may spare reads. It tells the store where files have holes,
-// and gives the import the table, if that can be made of the last copy's.
+// takeHints returns what the job's seal says that may spare reads. It gives the import the table, if that can be made of the last copy's.
 func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 	peer := &t.peer
 	if peer.Job.Rule != job.Seal { // under the direct rule, every byte must be this peer's own read
 		return h
 	}
-	h.Zeros = peer.Zeros()
-	if peer.Policy.Holes = holesOf(peer.Job.Layout, h.Zeros); !peer.HasHistory() || peer.Base == "" {
+	if h.Zeros = peer.Zeros(); !peer.HasHistory() || peer.Base == "" {
 		return h
 	}
 	last := depot.LastCopy(peer.Base)

@@ -58,4 +58,7 @@ type Failure struct {
 	Stage Stage
 	// FoundWrong says that some bytes on the disk were found not to be the job's.
 	FoundWrong bool
+	// DropSpares removes some of the files that earlier jobs left unfinished, if the disk was full and that can help. It reports whether it did.
+	// The runner calls it after a Recover that has not cleared the way.
+	DropSpares func() bool
 }

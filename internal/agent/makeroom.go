@@ -1,0 +1,298 @@
+package agent
+
+// This file frees room on a disk that a write has found full. It frees one thing, from any dataset of the process
+// on that disk, and the write is then tried again. It never acts on an estimate alone.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/disk"
+	"mete/internal/replica"
+	"mete/internal/state"
+)
+
+// A shelf lets other goroutines take room from an agent's versions. The agent's job closes it while it inherits or switches,
+// so no version goes while a job reads from it or Current moves to it.
+type shelf struct {
+	mu    sync.Mutex // held to remove anything while the shelf is open
+	owner *target    // a copy of the latest job's, which says what it needs; nil before the first
+	job   shelfState
+}
+
+type shelfState int
+
+const (
+	shelfClosed shelfState = iota
+	jobRunning
+	jobStopped // nothing writes to the working version
+	jobJammed  // it has stopped because the disk is full, and nothing could be freed
+)
+
+func (a *agent) closeShelf() {
+	a.shelf.mu.Lock()
+	defer a.shelf.mu.Unlock()
+	a.shelf.job = shelfClosed
+	a.Room.update(a, func(self *tenant) { self.busy = true })
+}
+
+func (t *target) openShelf(job shelfState) {
+	t.shelf.mu.Lock()
+	defer t.shelf.mu.Unlock()
+	if t.shelf.job = job; t.working != (version{}) {
+		t.shelf.owner = &target{agent: t.agent, release: t.release, placed: placed{working: t.working, preparing: t.preparing, policy: t.policy, inherited: t.inherited}}
+	}
+	t.Room.update(t.agent, func(self *tenant) { self.busy = false })
+}
+
+// leaveRoom ends an attempt's claim, and offers its unfinished copy to the syncs that still run.
+func (t *target) leaveRoom() {
+	t.Room.closedFiles(t.agent)
+	t.Room.release(t.agent)
+	if t.shortage != nil {
+		t.openShelf(jobJammed)
+	} else {
+		t.openShelf(jobStopped)
+	}
+}
+
+// fromShelf calls take if the agent's shelf is open, and returns its answer.
+func (a *agent) fromShelf(take func(owner *target, job shelfState) bool) bool {
+	a.shelf.mu.Lock()
+	defer a.shelf.mu.Unlock()
+	return a.shelf.job != shelfClosed && a.shelf.owner != nil && !a.versions.away() && take(a.shelf.owner, a.shelf.job)
+}
+
+// A shortage describes some work that has found the disk full.
+type shortage struct {
+	began time.Time
+	// need is about what the work has yet to write, or zero if that is not known.
+	need disk.Space
+	// dropSpares removes some of what earlier jobs left unfinished beside the work's own copy. It may be nil.
+	dropSpares func() bool
+
+	failed time.Time
+	held   []kept // the versions that would have gone, but for a hold
+}
+
+// A kept version is one that some dataset may lose for room.
+type kept struct {
+	*agent
+	version
+	dear bool // without it, a sync would read its data again
+	left time.Time
+}
+
+// makeRoom frees one thing, and reports whether the work should be tried again.
+func (a *agent) makeRoom(ctx context.Context, s *shortage) bool {
+	defer func() { s.failed = time.Now() }()
+	sharers := append([]*agent{a}, slices.Collect(maps.Keys(a.Room.neighbours(a)))...)
+	if a.dropAllTwins() || a.awaitComingRoom(ctx, sharers) {
+		return true
+	}
+	turn, _ := a.Room.freeing.LoadOrStore(a.Room.tenant(a).device, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
+	if ctx.Err() != nil {
+		return false
+	} else if a.Room.freedSince(sharers, s.began, time.Now().Add(-longestGathering)) { // perhaps after the write had failed
+		return true
+	}
+	fromAny := func(take func(*target, shelfState) bool) bool {
+		return slices.ContainsFunc(sharers, func(from *agent) bool {
+			took := from.fromShelf(take)
+			if took {
+				a.Room.gaveUp(from, "")
+			}
+			return took
+		})
+	}
+	return fromAny(func(from *target, job shelfState) bool {
+		return from.eachUnfinished(from.agent != a && job >= jobStopped, replica.Unreserve)
+	}) || fromAny(func(from *target, _ shelfState) bool {
+		defer from.offerKept()
+		return from.prune(ctx, from.inherited)
+	}) || s.dropSpares != nil && s.dropSpares() || fromAny(func(from *target, _ shelfState) bool {
+		return from.eachUnfinished(false, func(out string) bool { return replica.Shed(out, s.need.Bytes) })
+	}) || a.dropOldest(ctx, s, sharers) || s.need != (disk.Space{}) && s.held == nil && fromAny(func(from *target, job shelfState) bool {
+		out, free := from.versions.path(from.working), a.versions.free()
+		return from.agent != a && job == jobJammed && s.need.Fits(free.Plus(disk.Measure(state.StagePath(out), disk.Allocated))) && replica.Shed(out, s.need.Less(free).Bytes)
+	})
+}
+
+// awaitComingRoom waits for the sharers that are switching, and for the room of files that are deleted but open. It reports whether any has come.
+func (a *agent) awaitComingRoom(ctx context.Context, sharers []*agent) bool {
+	began, more := time.Now(), a.versions.free().Plus(disk.Space{Bytes: 1 << 20, Inodes: 100})
+	until := began
+	for _, other := range sharers {
+		if freed := a.Room.tenant(other).freed; freed.After(until) {
+			until = freed
+		}
+	}
+	busy := func(other *agent) bool { return a.Room.tenant(other).busy }
+	for time.Now().Before(until) || time.Since(began) < longestGathering && slices.ContainsFunc(sharers, busy) {
+		if backoff.Sleep(ctx, roomPoll/4) != nil {
+			break
+		} else if !a.versions.free().Fits(more) {
+			return true
+		}
+	}
+	return false
+}
+
+// freedSince reports whether any of some agents has given back room after all of some times.
+func (r *Room) freedSince(agents []*agent, times ...time.Time) bool {
+	since := slices.MaxFunc(times, time.Time.Compare)
+	return slices.ContainsFunc(agents, func(a *agent) bool {
+		freed := r.tenant(a).freed
+		return freed.After(since) && !freed.After(time.Now())
+	})
+}
+
+// eachUnfinished calls free for each version that has no folder yet, until that reports success. It leaves out the working version unless asked.
+func (t *target) eachUnfinished(working bool, free func(out string) bool) bool {
+	all, err := t.versions.list()
+	if cmp.Or(err, t.versions.checkLock(), t.versions.checkOwner(all)) != nil {
+		return false
+	}
+	return slices.ContainsFunc(all, func(v version) bool {
+		return (working || v != t.working) && gone(t.versions.path(v)) && free(t.versions.path(v))
+	})
+}
+
+// dropOldest removes the version that has been out of use for longest, of those that any sharer may lose.
+func (a *agent) dropOldest(ctx context.Context, s *shortage, sharers []*agent) bool {
+	var all []kept
+	for _, from := range sharers {
+		from.fromShelf(func(owner *target, _ shelfState) bool {
+			all = append(all, owner.mayLose(ctx)...)
+			return true
+		})
+	}
+	if !a.couldFit(s.need, all, sharers) {
+		return false
+	}
+	slices.SortStableFunc(all, func(x, y kept) int {
+		if x.dear == y.dear {
+			return x.left.Compare(y.left)
+		} else if x.dear {
+			return 1
+		}
+		return -1
+	})
+	return slices.ContainsFunc(all, func(k kept) bool {
+		return k.fromShelf(func(owner *target, _ shelfState) bool {
+			if !slices.ContainsFunc(owner.mayLose(ctx), func(still kept) bool { return still.version == k.version }) { // a job has come in between
+				return false
+			}
+			err := owner.discard(ctx, k.version)
+			if err == nil {
+				owner.Log.Warn("removed an old version to make room", "version", k.version)
+				owner.offerKept()
+			} else if errors.Is(err, errHeld) {
+				s.held = append(s.held, k)
+			}
+			return err == nil
+		})
+	})
+}
+
+// mayLose lists the versions that can go for room, oldest first. Under a count alone, that is only what the count does not keep.
+func (t *target) mayLose(ctx context.Context) (list []kept) {
+	count := t.Keep.Count
+	if t.Keep.Age > 0 {
+		count = 0
+	}
+	all, _ := t.versions.surplus(ctx, count, t.working, t.inherited)
+	uses := t.versions.uses(all)
+	for _, v := range slices.Backward(byLastUse(all, uses)) {
+		list = append(list, kept{t.agent, v, v.data == t.working.data && !t.inherited, uses[v].Left})
+	}
+	return list
+}
+
+// couldFit reports false if a need would not be met even without some versions and the sharers' unfinished copies, so that they would go for nothing.
+// It errs towards true: a file counts in full under each of its names, and a version's records count too.
+func (a *agent) couldFit(need disk.Space, losable []kept, sharers []*agent) bool {
+	var roots []string
+	for _, k := range losable {
+		roots = append(roots, k.versions.path(k.version), state.Dir(k.versions.path(k.version)))
+	}
+	for _, other := range sharers[1:] {
+		other.fromShelf(func(owner *target, job shelfState) bool {
+			if job == jobJammed {
+				roots = append(roots, state.StagePath(owner.versions.path(owner.working)))
+			}
+			return true
+		})
+	}
+	room := a.versions.free()
+	for i := 0; i < len(roots) && !need.Fits(room); i++ {
+		room = room.Plus(disk.Measure(roots[i], func(info fs.FileInfo) int64 { return max(info.Size(), disk.Allocated(info)) }))
+	}
+	return need.Fits(room)
+}
+
+// awaitRelief reports whether anything happened, before ctx ended, that may let makeRoom succeed where it has failed.
+func (a *agent) awaitRelief(ctx context.Context, s *shortage) bool {
+	before := a.Room.neighbours(a)
+	for backoff.Sleep(ctx, min(a.Every, checkWhileServing)) == nil {
+		for other, was := range before {
+			if is := a.Room.tenant(other); is.retires != was.retires || was.busy && !is.busy || a.Room.freedSince([]*agent{other}, s.failed) {
+				return true
+			}
+		}
+		if slices.ContainsFunc(s.held, func(k kept) bool { return !k.inUse(k.version) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// heldNames lists the held versions for the operator. Those of datasets other than a's come as paths.
+func (s *shortage) heldNames(a *agent) string {
+	var names []string
+	for _, k := range s.held {
+		if k.agent == a {
+			names = append(names, a.versions.nameOf(k.version))
+		} else {
+			names = append(names, k.versions.path(k.version))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// watchRoom looks at the disk while one of the operator's commands runs, since a command that fills it may clean up as it fails.
+// The function that it returns ends the watch, and reports whether the disk was full. It is given the command's last line, if that is known.
+func (s *versions) watchRoom(ctx context.Context) (wasFull func(said string) bool) {
+	const fastest = 4 << 30 // bytes a second that a command may write
+	place := s.place()
+	first, _ := disk.FreeSpace(place)
+	least := first
+	look := func() {
+		free, _ := disk.FreeSpace(place)
+		least = least.Less(least.Less(free))
+	}
+	stop := background(ctx, func(ctx context.Context) {
+		for backoff.Sleep(ctx, time.Duration(max(min(least.Bytes/(fastest/1000), least.Inodes/100, 1000), 5))*time.Millisecond) == nil {
+			look()
+		}
+	})
+	return func(said string) bool {
+		stop()
+		look()
+		low := disk.Space{Bytes: 1 << 20, Inodes: 2}
+		if strings.Contains(strings.ToLower(said), "no space left on device") { // which may be said of another disk
+			low = disk.Space{Bytes: 128 << 20, Inodes: 1000}
+		}
+		return !low.Fits(least)
+	}
+}
