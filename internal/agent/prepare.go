@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"mete/internal/dataset"
@@ -211,12 +212,18 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 		return "", err
 	}
 	t.Log.Info("running --prepare", "version", v)
+	t.preparing = v
+	t.openShelf(jobRunning) // the command may take hours
+	wasFull := t.versions.watchRoom(ctx)
 	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output, outputReader: outputReader,
 		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
 	said := lastLine()
-	switch {
+	t.closeShelf()
+	switch full := wasFull(said); {
 	case ctx.Err() != nil:
 		return "", ctx.Err()
+	case failure != nil && full: // which says nothing of the data
+		return "", disk.Explain(fmt.Errorf("--prepare failed: %s (%v): %w", cmp.Or(said, "it printed nothing"), failure, syscall.ENOSPC))
 	case errors.As(failure, new(interface{ ExitCode() int })):
 		return cmp.Or(said, "it printed nothing") + " (" + failure.Error() + ")", nil
 	case failure != nil: // it could not be started
