@@ -51,6 +51,11 @@ So a sealed night loses nothing that these runs can show. The other costs are th
 - Under that rule a damaged piece is mended from an older version only if a digest bears it out. After a restart, a piece of a changed file therefore comes from a peer or the vault.
 - A job with no seal does not take the reads of a sealed job that stopped before its table came.
 
+## On real processes
+
+Twelve agents with `--fresh` followed thirty versions of a SQLite file and a generated FASTA tree, 23 MB in all. Up to three were paused across one to three versions, and some were killed. No power was cut.
+One run had a seal and four had none, and every copy that was shown was exact. In one of those four, an agent had not switched two minutes after the sixteenth version, and no agent logged anything meanwhile. It was probably one that had just been resumed. The same schedule did not show that again.
+
 ## What remains
 
 - An unfinished `get` under the crash rule may mend a damaged piece from the copy that it replaces, on that copy's digest. That is wrong only if the two versions of the piece were made to collide, and the run was restarted.

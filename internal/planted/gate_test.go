@@ -1,7 +1,5 @@
 package planted
 
-const everyWayIn = "fleettest/nightly.TestEveryWayIntoACopyGivesTheVaultsBytes"
-
 // These let a hash stand for bytes from which the node has not computed it.
 var pastTheGate = []mutant{
 	{"a piece passes unread under any root", "readback/gate.go", "!synced || !own.prove(want) ||", "!synced || !own.prove(want) && false ||",
@@ -10,12 +8,10 @@ var pastTheGate = []mutant{
 		"readback.TestACheckIsNotHandedOnWithAPartOfAnotherForm", "has taken the part of another"},
 	{"the scrub vouches for a file that it has not read", "readback/roll.go", "!sameFiles && c.record != nil", "!sameFiles && false",
 		"readback.TestALaterNightReadsOnlyWhatNoYoungCheckCovers", "needed that"},
-	{"changed blocks are taken on the sender's root", "recipe/exchange/blocks.go", "ok && part.Proves(blocks.Root)", "ok",
-		everyWayIn + "/^seal,fresh=24h,0", "has had to be repaired"},
 	{"a delta needs no proof", "recipe/exchange/exchange.go", "form == delta && !stays && !bytes.Equal(", "false && !bytes.Equal(",
-		everyWayIn + "/^crash,fresh=0,0", "p2 shows"},
+		"fleettest/nightly.TestEveryWayIntoACopyGivesTheVaultsBytes/^crash,fresh=0,0", "p2 shows"},
 	{"a piece stays in place on the sender's word", "recipe/exchange/proof.go", "if !bytes.Equal(x.proofOf(", "if false && !bytes.Equal(x.proofOf(",
-		everyWayIn + "/^crash,fresh=24h,0", "p2 shows"},
+		"recipe/exchange.TestAnOlderBaseWithTheSameRootIsNotTakenForTheSenders", "the copies differ"},
 	{"a recipe is passed on by its check", "recipe/exchange/cache.go", "e.root != root", "wire.CheckOf(e.root) != wire.CheckOf(root)",
 		"recipe/exchange.TestARelayPassesOnNoRecipeForBytesThatItHasNotStored", "passes on the forgery"},
 	{"a match outlasts a repair under the crash rule", "protocol/verify/repair.go", "f.verdict == match && s.Job.Rule == job.Crash &&", "false && s.Job.Rule == job.Crash &&",

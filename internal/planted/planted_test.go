@@ -70,6 +70,7 @@ type edit struct{ file, old, new string }
 
 // unmasking has, by mutant, an edit that switches off a second defence which would hide the bug.
 var unmasking = map[string][]edit{
+	"a match that pins no root":              {{"protocol/verify/repair.go", "f.verdict == match && s.Job.Rule", "false && s.Job.Rule"}},
 	"a file with another time is linked":     {{"store/publish.go", "size == f.Size && s.files.sharedMistimed.Load() &&", "false &&"}},
 	"a follower's bytes pass for a member's": {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 	"mete/internal/faketime"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
@@ -302,6 +303,28 @@ func TestARelayPassesOnNoRecipeForBytesThatItHasNotStored(t *testing.T) {
 			t.Fatalf("%s: no recipe was decoded", name)
 		} else if relay.Encode(0, 0, liar.check(0)) != nil {
 			t.Errorf("%s: the relay passes on the forgery", name)
+		}
+	}
+}
+
+func TestAnOlderBaseWithTheSameRootIsNotTakenForTheSenders(t *testing.T) {
+	older := noise(1, pieces*pieceSize)
+	copy(older, "\xb8\xfe\x6c\x39\x10") // these words equal XXH3's key, so their neighbours are only added up
+	copy(older[64:], "\x7c\x01\x81\x2c\x10")
+	tonight := slices.Clone(older)
+	tonight[4], tonight[68] = 0x11, 0x0f
+	for _, remembers := range []bool{false, true} {
+		sender, behind := newPeer(t, tonight, tonight, ample), newPeer(t, older, nil, ample)
+		root := behind.job.Root(0, older[:pieceSize])
+		if root != sender.root(0) {
+			t.Fatal("the two versions do not collide")
+		}
+		behind.inPlace = func(piece int) []dataset.Hash { return map[int][]dataset.Hash{0: {root}}[piece] }
+		if remembers {
+			behind.remembered = func(int) digest.Part { return digest.PartOf(int64(len(older)), 0, older[:pieceSize]) }
+		}
+		if _, redone := pass(sender, behind); redone != 1 {
+			t.Errorf("it asked again %d times", redone)
 		}
 	}
 }
