@@ -2,10 +2,12 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/disk"
 	"mete/internal/state"
 	"mete/internal/store"
@@ -25,7 +27,23 @@ const (
 	// has changed, when it stops, and otherwise after a pause: leastPause, or pauseFactor times as long as the last look took.
 	leastPause  = time.Minute
 	pauseFactor = 200
+
+	askAgainAfter = 15 * time.Second
 )
+
+// opened returns the overrides, or nil if nothing has needed them yet.
+func (k *accessKeeper) opened() *store.Overrides {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.overrides
+}
+
+// close ends the kernel's watches.
+func (k *accessKeeper) close() {
+	if o := k.opened(); o != nil {
+		o.Close()
+	}
+}
 
 // overrides returns the agent's overrides file.
 func (s *versions) overrides() (*store.Overrides, error) {
@@ -34,7 +52,7 @@ func (s *versions) overrides() (*store.Overrides, error) {
 	if s.access.overrides != nil {
 		return s.access.overrides, nil
 	}
-	o := &store.Overrides{Out: s.locked(), Copies: func() (roots []string) {
+	o := &store.Overrides{Out: s.locked(), Live: true, Copies: func() (roots []string) {
 		all, _ := s.list()
 		for _, v := range all {
 			if root, err := state.Locate(s.path(v)); err == nil {
@@ -85,10 +103,16 @@ func (s *versions) upgradeAccess(o *store.Overrides) error {
 }
 
 // watchAccess returns a function that records the operator's changes to the version in use, and applies edits of the overrides file.
+// Its last call must say that the agent is stopping.
 func (a *agent) watchAccess() func(stopping bool) {
 	var due time.Time
 	var said string
+	stopAsking := background(context.Background(), a.keepAskingForModes)
 	return func(stopping bool) {
+		if stopping {
+			stopAsking()
+			defer a.versions.access.close()
+		}
 		last, began := a.versions.lastShown(), time.Now()
 		if last == (version{}) || a.versions.check() != nil {
 			return
@@ -106,6 +130,17 @@ func (a *agent) watchAccess() func(stopping bool) {
 		} else if err.Error() != said {
 			said = err.Error()
 			a.Log.Error("could not keep the versions' permissions up to date", "err", err)
+		}
+	}
+}
+
+// keepAskingForModes opens a version that was left closed because the vault did not answer.
+func (a *agent) keepAskingForModes(ctx context.Context) {
+	for backoff.Sleep(ctx, backoff.Jitter(askAgainAfter)) == nil {
+		if o := a.versions.access.opened(); o != nil {
+			if err := o.AskAgain(ctx); err != nil {
+				a.Log.Error("could not give a version the vault's modes", "err", err)
+			}
 		}
 	}
 }

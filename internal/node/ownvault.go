@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -11,22 +12,29 @@ import (
 	"mete/internal/wire"
 )
 
-// Under --seal a peer asks a web server for folders' modes only if it knows the server to be 'mete vault', which the answer
+// Under --seal a peer asks a web server for modes only if it knows the server to be 'mete vault', which the answer
 // to any read shows. A peer that reads nothing cannot see that. So a peer that knows tells every link, ahead of any piece.
 // The receiver takes no mode from the sender, and asks the vault itself. A false word therefore costs it one request for each sync.
 
 // ownVault is what a node knows of that.
 type ownVault struct {
-	known atomic.Bool
-	noted sync.Once
+	known         atomic.Bool
+	noted, warned sync.Once
 }
 
 // openOwnVault returns a policy under which the store asks the vault if other peers have said that it may.
 func (n *Node) openOwnVault(p depot.Policy) depot.Policy {
 	if ask := p.LateModes; ask != nil {
 		n.ownVault.known.Store(p.KnowsOwnVault(n.cfg.Out))
-		p.LateModes = func(known bool) (map[string]fs.FileMode, fs.FileMode, bool) {
-			return ask(known || n.ownVault.known.Load())
+		p.LateModes = func(ctx context.Context, known bool) (map[string]fs.FileMode, error) {
+			modes, err := ask(ctx, known || n.ownVault.known.Load())
+			if err != nil && ctx.Err() == nil {
+				n.ownVault.warned.Do(func() {
+					n.cfg.Log.Warn("the vault does not say who may read the files, so a new copy stays closed to other users until it does; "+
+						"an agent keeps asking, and get asks when it next runs", "err", err)
+				})
+			}
+			return modes, err
 		}
 	}
 	return p

@@ -7,13 +7,16 @@ import (
 	"mete/internal/source"
 )
 
-// LateModes returns what a store.Policy needs to close the folders that 'mete vault' has closed since sealing, or nil if the vault was listed.
-func (l *Listing) LateModes(ctx context.Context, vault source.Source) func(known bool) (map[string]fs.FileMode, fs.FileMode, bool) {
+// LateModes returns what a store.Policy needs to close whatever the vault has closed since sealing, or nil if the vault was listed.
+func (l *Listing) LateModes(job context.Context, vault source.Source) func(context.Context, bool) (map[string]fs.FileMode, error) {
 	if !l.unpinned {
 		return nil
 	}
-	sealed, ctx := l.Files, context.WithoutCancel(ctx) // each request has a time limit of its own
-	return func(known bool) (map[string]fs.FileMode, fs.FileMode, bool) {
-		return source.VaultModes(ctx, vault, sealed, known)
+	sealed, job := l.Files, context.WithoutCancel(job) // each request has a time limit of its own
+	return func(caller context.Context, known bool) (map[string]fs.FileMode, error) {
+		ctx, cancel := context.WithCancel(job)
+		defer cancel()
+		defer context.AfterFunc(caller, cancel)()
+		return source.CurrentModes(ctx, vault, sealed, known)
 	}
 }

@@ -64,24 +64,10 @@ func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[s
 }
 
 // FolderModes returns what both a seal and the source now allow of each folder, and the mode of the top one.
-// Only a path can say, since a web server would have to be asked; see VaultModes. A peer whose mount is absent or hangs goes by the seal.
+// Only a path can say, since a web server would have to be asked; see CurrentModes. It gives up on a mount that is absent or hangs.
 func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
 	traits := s.Traits()
-	return folderModes(ctx, traits, sealed, traits.FolderMode != nil && traits.Origin == "")
-}
-
-// VaultModes is FolderModes for 'mete vault'. Under a seal, any other web server gets nothing but ranged reads. So the vault
-// is asked only if one of its answers has shown what it is, or the caller knows. own reports whether it has given the modes.
-func VaultModes(ctx context.Context, s Source, sealed []dataset.File, known bool) (modes map[string]fs.FileMode, top fs.FileMode, own bool) {
-	traits := s.Traits()
-	if traits.Origin == "" || traits.FolderMode == nil || !traits.OwnVault && !known || !askForModes(ctx, s, sealed) {
-		return nil, 0, false
-	}
-	modes, top, _ = folderModes(ctx, traits, sealed, true)
-	return modes, top, true
-}
-
-func folderModes(ctx context.Context, traits Traits, sealed []dataset.File, answers bool) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
+	answers := traits.FolderMode != nil && traits.Origin == ""
 	folderMode := func(prefix string) fs.FileMode {
 		if !answers {
 			return 0
@@ -103,36 +89,4 @@ func folderModes(ctx context.Context, traits Traits, sealed []dataset.File, answ
 		}
 	}
 	return modes, top, pages
-}
-
-// askForModes has a web server describe one file in each folder, since 'mete vault' then gives the modes of the folders
-// above it. It reports whether the server does.
-func askForModes(ctx context.Context, s Source, sealed []dataset.File) bool {
-	ask := func(ctx context.Context, name string) error {
-		ctx, cancel := context.WithTimeout(ctx, modePatience)
-		defer cancel()
-		_, _ = s.Stat(ctx, name) // the file may be gone, which a read will show
-		return ctx.Err()
-	}
-	var names []string
-	folders := map[string]bool{}
-	for _, f := range sealed {
-		if dir := path.Dir(f.Name); f.Mode.IsRegular() && f.Mode != 0 && !f.Seal && f.Name != "" && !folders[dir] {
-			names, folders[dir] = append(names, f.Name), true
-		}
-	}
-	if len(names) == 0 || ask(ctx, names[0]) != nil {
-		return false
-	} else if top, _ := s.Traits().FolderMode(ctx, ""); top == 0 {
-		return false
-	}
-	group, ctx := backend.NewGroup(ctx)
-	_ = group.Run(func(yield func(backend.Task) bool) { // a vault that has stopped answering leaves the other folders to the seal
-		for _, name := range names[1:] {
-			if !yield(func() error { return ask(ctx, name) }) {
-				return
-			}
-		}
-	})
-	return true
 }

@@ -47,10 +47,11 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 		p.stamping.receipt.entries.Expect(s.files.index.Len(), s.files.index.NthName)
 		p.grants.Expect(s.files.index.Len(), s.files.index.NthName)
 	}
-	if p.lastAt {
+	if p.lastAt || s.policy.Overrides.watchOf(p.last.out).News().Any {
 		err = p.noticeLast(marks)
 	}
 	if err == nil && repair {
+		s.late.settle(p.last.grants)
 		err = p.separateShared()
 	}
 	if err != nil {
@@ -358,7 +359,11 @@ func (p *accessPlan) withheld(name string) withheld {
 
 // commit follows the move, and makes the plan's grants those of the output.
 func (p *accessPlan) commit() error {
+	defer p.late.note(p.home)
 	if !p.repair {
+		if o := p.policy.Overrides; o != nil && len(o.watches) == 0 { // a first version follows no other, and so is never admitted
+			_ = o.cover(p.out, p.grants.All()) // Watch reports that
+		}
 		if err := p.fs.Rename(p.path(state.Granting), p.path(state.Granted)); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 
+	"mete/internal/chmodwatch"
 	"mete/internal/disk"
 	"mete/internal/overrides"
 	"mete/internal/sorted"
@@ -32,12 +33,21 @@ type scrutiny struct {
 // notice changes the rules and the grants in memory. Afterwards each grant's Left is what the disk has.
 func (c *standing) notice(how scrutiny) error {
 	allowed := sorted.NewMap(accessFormat) // for the entries that need an override
+	var glimpses map[string]chmodwatch.Glimpse
+	if how.elsewhere == "" {
+		glimpses = c.policy.Overrides.watchOf(c.out).Glimpses()
+	}
 	look := func(chosen bool) error {
 		changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
-			if (how.only == nil || how.only(name, g)) != chosen {
+			last, glimpsed := glimpses[name]
+			if (how.only == nil || how.only(name, g) || glimpsed && how.lazily) != chosen {
 				return g, nil
 			}
 			next, a, err := c.observe(fsys, how, name, g)
+			if glimpsed {
+				now, _, _ := disk.StatIn(fsys, c.out, name)
+				a = c.closedBeforeItWent(name, g, last, now, a)
+			}
 			if a != nil {
 				allowed.Set(strings.Clone(name), *a)
 			}

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 
+	"mete/internal/chmodwatch"
 	"mete/internal/disk"
 	"mete/internal/overrides"
 	"mete/internal/sorted"
@@ -47,6 +50,9 @@ func readRules(folder state.Folder, fallBack ...state.Folder) (*rulesFile, error
 	return f, nil
 }
 
+// saved reports whether the file has the rules.
+func (f *rulesFile) saved() bool { return !f.Changed() || bytes.Equal(f.Text(), f.contents) }
+
 // save writes the rules if the file does not have them.
 func (f *rulesFile) save() error {
 	if !f.Changed() && (f.lost || len(f.contents) > 0) {
@@ -86,10 +92,15 @@ type Overrides struct {
 	Copies func() []string
 	// InUse reports whether a copy is the one in which a chmod speaks for them all.
 	InUse func(out string) bool
+	// Live has the kernel report changes to that copy until Close; see glimpse.go.
+	Live bool
 
 	mu     sync.Mutex // held to read or change the file, or a copy's grants
 	seen   sighting   // by the last Watch that looked at everything
 	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished
+
+	watches    []*chmodwatch.Watch // the latest comes last
+	unanswered sync.Map            // by path, the *home of each copy for which the vault has not answered
 }
 
 // A sighting sums up what Watch looks at each time. It is a hint of when to look further, and decides nothing.
@@ -119,13 +130,13 @@ func (o *Overrides) lock() (unlock func()) {
 	return o.mu.Unlock
 }
 
-// open reads the records of a copy. It returns nil if the copy or its state folder is not there.
+// open reads the records of a copy. It returns nil if its state folder is not there, or if the copy is not and has left no news.
 func (o *Overrides) open(out string, p Policy) (*standing, error) {
 	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return nil, err
 	}
-	if _, exists, err := disk.Stat(h.fs, h.out); !exists || !disk.OwnsFolder(h.dir) {
+	if _, exists, err := disk.Stat(h.fs, h.out); !exists && !o.watchOf(h.out).News().Any || !disk.OwnsFolder(h.dir) {
 		return nil, err
 	}
 	p.Overrides = o
@@ -207,6 +218,7 @@ func (o *Overrides) Admit(out, other string, foreign bool) error {
 	if c == nil {
 		return err
 	}
+	_ = o.cover(c.out, c.grants.All()) // Watch reports that
 	how := scrutiny{}
 	if !foreign {
 		how.only, how.lazily = o.notSharedWith(other), true
@@ -228,7 +240,7 @@ func (o *Overrides) Admit(out, other string, foreign bool) error {
 }
 
 // Watch records what the operator has changed in the copy that is in use, applies the overrides to it, and closes the other copies
-// likewise. Unless it is to be thorough, it does so only if the top or the file has changed.
+// likewise. Unless it is to be thorough, it does so only if the top or the file has changed, or the kernel has reported a change.
 func (o *Overrides) Watch(out string, thorough bool) error {
 	if !o.mu.TryLock() { // a copy is being published or admitted, which sees to the same
 		return nil
@@ -240,17 +252,26 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 	}
 	text, _ := disk.ReadFile(disk.OS, state.Overrides.In(state.Dir(o.Out)))
 	top, _ := disk.OS.Stat(out)
-	if !thorough && o.seen == (sighting{top, string(text)}) {
+	news := o.watchOf(out).News()
+	if thorough = thorough || news.Partial || o.seen != (sighting{top, string(text)}); !thorough && !news.Any {
 		return nil
 	}
 	c, err := o.open(out, Policy{})
 	if c == nil {
 		return err
 	}
-	if err := c.notice(scrutiny{trusted: true}); err != nil {
+	how, unwatched := scrutiny{trusted: true}, error(nil)
+	if thorough {
+		unwatched = o.cover(out, c.grants.All())
+	} else {
+		how.lazily, how.only = true, func(name string, _ grant) bool { return name == "" }
+	}
+	if err := c.notice(how); err != nil {
 		return err
 	} else if err := c.follow(nil); err != nil {
 		return err
+	} else if news.Any && c.rules.saved() {
+		o.watchOf(out).Forget(news)
 	}
 	if err = o.partOpened(c); string(c.rules.contents) != o.seen.rules {
 		for _, other := range c.others() {
@@ -258,7 +279,7 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 		}
 	}
 	o.seen = sighting{top, string(c.rules.contents)}
-	return err
+	return cmp.Or(err, unwatched)
 }
 
 // Refit has a copy that no job is working on follow the overrides, and the modes that only the policy has.
@@ -267,7 +288,24 @@ func Refit(out string, p Policy) error {
 	if h.policy = p; err != nil {
 		return err
 	}
-	late := h.askLateModes()
+	return h.refitTo(h.askLateModes(context.Background()))
+}
+
+// AskAgain is Refit for each copy whose vault did not answer when it was last asked for modes, if it does now.
+func (o *Overrides) AskAgain(ctx context.Context) (err error) {
+	for out, value := range o.unanswered.Range {
+		h := value.(*home)
+		if _, exists, failure := disk.Stat(h.fs, h.out); !exists && failure == nil {
+			o.unanswered.CompareAndDelete(out, value)
+		} else if late := h.askLateModes(ctx); !late.silent {
+			err = errors.Join(err, h.refitTo(late))
+		}
+	}
+	return err
+}
+
+func (h home) refitTo(late lateModes) error {
+	out, p := h.out, h.policy
 	defer p.Overrides.lock()()
 	c, err := p.Overrides.open(out, p)
 	if c == nil {
@@ -276,7 +314,12 @@ func Refit(out string, p Policy) error {
 	if err := c.noticeIfInUse(scrutiny{final: true}); err != nil {
 		return err
 	}
-	return c.follow(late.over(p.sourceMode))
+	late.settle(c.grants)
+	if err := c.follow(late.over(p.sourceMode)); err != nil {
+		return err
+	}
+	late.note(h)
+	return nil
 }
 
 // FilesFit reports whether the files of a copy agree with the modes that only the policy has.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"io/fs"
 
 	"mete/internal/disk"
@@ -26,9 +27,9 @@ type Policy struct {
 	TopMode fs.FileMode
 	// Modes has, by name, those of files and folders for which the dataset has none.
 	Modes map[string]fs.FileMode
-	// LateModes, if not nil, asks the vault for folders' modes that are newer than those, just before they are applied. The vault
-	// may be one that cannot be asked. known says that it has answered in an earlier run.
-	LateModes func(known bool) (modes map[string]fs.FileMode, top fs.FileMode, answered bool)
+	// LateModes, if not nil, asks the vault for modes that are newer than those, just before they are applied; see source.CurrentModes.
+	// known says that the vault states modes.
+	LateModes func(ctx context.Context, known bool) (map[string]fs.FileMode, error)
 	// Holes has, by name, the spans of files that are said to hold only zeros, in order; see holes.go.
 	Holes map[string][]disk.Span
 	// Handover, if not nil, is from a store that this process has just closed at this output.

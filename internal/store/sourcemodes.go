@@ -1,9 +1,12 @@
 package store
 
 import (
+	"context"
 	"io/fs"
+	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
@@ -41,8 +44,13 @@ func (s *Store) listedMode(name string, folder bool) fs.FileMode {
 	return s.policy.sourceMode(name, folder)
 }
 
-// lateModes are what Policy.LateModes has returned. The top's name is empty.
-type lateModes map[string]fs.FileMode
+// lateModes are what Policy.LateModes has returned.
+type lateModes struct {
+	modes map[string]fs.FileMode
+	// silent means that the vault has not answered. A copy that is in place then keeps the modes in last, and a new one has its top closed.
+	silent bool
+	last   *sorted.Map[grant]
+}
 
 // answersNote says that the vault has given such modes. A later run may read nothing from the vault, and so not learn that it can be asked.
 var answersNote = state.Bytes("note-vault-modes")
@@ -55,7 +63,7 @@ func (p Policy) notesOf(out string) string {
 	return out
 }
 
-// KnowsOwnVault reports whether some run for the copy at out has learnt that the vault gives folders' modes.
+// KnowsOwnVault reports whether some run for the copy at out has learnt that the vault states modes.
 func (p Policy) KnowsOwnVault(out string) bool {
 	known, _ := answersNote.Read(p.notesOf(out))
 	return known != nil
@@ -72,38 +80,78 @@ func (p Policy) NoteOwnVault(out string) {
 func (s *Store) AskEarly() (ask func()) {
 	answer := make(chan lateModes, 1)
 	s.asked.Store(&answer)
-	return func() { answer <- s.askLateModes() }
+	return func() { answer <- s.askLateModes(context.Background()) }
 }
 
 func (s *Store) takeLateModes() lateModes {
 	if answer := s.asked.Swap(nil); answer != nil {
 		return <-*answer
 	}
-	return s.askLateModes()
+	return s.askLateModes(context.Background())
 }
 
-func (h home) askLateModes() lateModes {
+func (h home) askLateModes(ctx context.Context) lateModes {
 	if h.policy.LateModes == nil || h.policy.Lender != "" {
-		return nil
+		return lateModes{}
 	}
-	modes, top, answered := h.policy.LateModes(h.policy.KnowsOwnVault(h.out))
-	if !answered {
-		return nil
-	}
-	h.policy.NoteOwnVault(h.out)
-	modes[""] = topFolder(top).Mode
-	return modes
+	modes, err := h.policy.LateModes(ctx, h.policy.KnowsOwnVault(h.out))
+	return lateModes{modes: modes, silent: err != nil}
 }
 
-// over returns modes that are narrowed to these.
+// settle takes the grants of a copy that is in place. It copies what it needs, as they are about to be rewritten.
+func (late *lateModes) settle(last *sorted.Map[grant]) {
+	if !late.silent {
+		return
+	}
+	late.last = newGrants()
+	for name, g := range last.All() {
+		if g.Source != 0 {
+			late.last.Set(strings.Clone(name), grant{Folder: g.Folder, Source: g.Source})
+		}
+	}
+}
+
+// note has an agent ask again if the vault was silent, once the modes have been applied.
+func (late lateModes) note(h home) {
+	if o := h.policy.Overrides; o != nil && late.silent {
+		o.unanswered.Store(h.out, &h)
+	} else if o != nil {
+		o.unanswered.Delete(h.out)
+	}
+}
+
+// of returns the most that an entry may have, or 0 if nothing is known.
+func (late lateModes) of(name string, folder bool) fs.FileMode {
+	switch mode := late.modes[name]; {
+	case late.last != nil:
+		if g, _ := late.last.Get(name); g.Folder == folder && g.Source != 0 {
+			return g.Source
+		}
+	case late.silent && name == "":
+		return 0o700
+	case mode.IsDir() != folder:
+	case name == "" && folder:
+		return topFolder(mode.Perm()).Mode.Perm()
+	default:
+		return mode.Perm()
+	}
+	return 0
+}
+
+// over returns modes that are narrowed to these. The owner's permissions of a file stay, since they say whether it is a program.
 func (late lateModes) over(modes sourceMode) sourceMode {
 	return func(name string, folder bool) fs.FileMode {
-		mode := modes(name, folder)
-		if now := late[name].Perm(); folder && now != 0 && mode != 0 {
-			return dataset.KnownPerm(mode & now)
-		} else if folder && now != 0 {
+		switch mode, now := modes(name, folder), late.of(name, folder); {
+		case now == 0:
+			return mode
+		case mode == 0 && late.last == nil && late.silent && !folder:
+			return 0o600
+		case mode == 0:
 			return now
+		case folder:
+			return dataset.KnownPerm(mode & now)
+		default:
+			return dataset.KnownPerm(mode & (now | 0o700))
 		}
-		return mode
 	}
 }

@@ -144,7 +144,7 @@ func (c *standing) follow(modes sourceMode) error {
 	if unrecorded != nil && !disk.Full(unrecorded) {
 		return unrecorded
 	}
-	changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+	adjust := func(fsys disk.FS, name string, g grant) (grant, error) {
 		next, due, differs := c.review(name, g, modes)
 		if name == "" && next.Source != g.Source && c.topSeen == (disk.Info{}) {
 			c.topSeen, _ = fsys.Stat(c.out)
@@ -157,7 +157,23 @@ func (c *standing) follow(modes sourceMode) error {
 			return g, nil
 		}
 		return next, err
+	}
+	// A top that is to be opened goes last, since it may be all that has kept others from what is now closed.
+	top, _ := c.grants.Get("")
+	_, due, differs := c.review("", top, modes)
+	opens := differs && top.Folder && due.Perm&^top.Left.Perm&0o077 != 0
+	changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+		if name == "" && opens {
+			return g, nil
+		}
+		return adjust(fsys, name, g)
 	})
+	if err == nil && opens {
+		if top, err = adjust(c.fs, "", top); err == nil {
+			c.grants.Set("", top)
+			changed = true
+		}
+	}
 	if c.unsaved = c.unsaved || changed; unrecorded != nil { // the old table lets the next run notice the same again
 		return err
 	}

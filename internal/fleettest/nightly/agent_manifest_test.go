@@ -49,7 +49,8 @@ func newPublisher(f *Fleet, listable bool) *publisher {
 			serve(w, r, *p.sealOverHTTP.Load())
 			return
 		}
-		if p.requests.Add(1); !listable && !strings.HasPrefix(r.URL.Path, "/file") {
+		forModes := p.sealOverHTTP.Load() != nil && r.URL.Path == "/" // under a seal, 'mete vault' is listed for those
+		if p.requests.Add(1); !listable && !forModes && !strings.HasPrefix(r.URL.Path, "/file") {
 			f.Errorf("the vault was asked for %s", r.URL)
 		}
 		if old := p.cached.Load(); old != nil && r.URL.Path == "/file0" {

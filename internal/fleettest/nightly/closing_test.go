@@ -1,0 +1,133 @@
+package nightly
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	. "mete/internal/fleettest"
+)
+
+func TestWhatIsClosedAndSoonDeletedComesBackClosed(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports a chmod")
+	}
+	t.Parallel()
+	for name, c := range map[string]struct {
+		closed, deleted string
+		mode            fs.FileMode
+	}{
+		"a file":            {"in/f", "in/f", 0o600},
+		"a folder":          {"in", "in", 0o700},
+		"the whole version": {"in/f", ".", 0o600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.again(func() { k.Vault.Put("in/f", []byte("1")) })
+				version, err := filepath.EvalSymlinks(k.link())
+				k.Must(err)
+				k.Must(os.Chmod(filepath.Join(version, c.closed), c.mode))
+				time.Sleep(10 * time.Second) // of the virtual clock, and less than the pause between two looks at every file
+				k.Must(os.RemoveAll(filepath.Join(version, c.deleted)))
+				k.again(func() { k.Vault.Put("in/f", []byte("2")) })
+				if got := k.modeOf(c.closed); got.Perm() != c.mode {
+					k.Errorf("it has mode %v, and the rules are %q", got, k.rules())
+				}
+			})
+		})
+	}
+}
+
+// sealOpenly seals some files that everybody may read, and returns the flags with which to copy them.
+func sealOpenly(f *Fleet, files int) []string {
+	data, seal := filepath.Join(f.Dir, DataName), filepath.Join(f.Dir, "seal")
+	for i := range files {
+		name := fmt.Sprint("in/", i)
+		f.Vault.Put(name, Chunks(1, name))
+		f.Must(os.Chmod(filepath.Join(data, name), 0o644))
+	}
+	f.Must(os.Chmod(data, 0o755))
+	f.Mete("seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+	return []string{"--seal", seal}
+}
+
+func runAlone(t *testing.T, name string, test func(*Fleet)) {
+	t.Run(name, func(t *testing.T) { Run(t, 1, test) })
+}
+
+func othersMay(f *Fleet, path ...string) bool {
+	info, err := os.Stat(filepath.Join(path...))
+	f.Must(err)
+	return info.Mode()&0o044 != 0
+}
+
+func TestAFileThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
+	t.Parallel()
+	for _, files := range []int{3, 20} { // the second is listed
+		for _, byPath := range []bool{false, true} {
+			runAlone(t, fmt.Sprint(files, byPath), func(f *Fleet) {
+				p, flags, data := f.Peers[0], sealOpenly(f, files), filepath.Join(f.Dir, DataName)
+				url := p.URL()
+				if byPath {
+					url = data + "/"
+				}
+				for _, closed := range []string{"in/0", "in/2"} { // the second run reads nothing
+					f.Must(os.Chmod(filepath.Join(data, closed), 0o600))
+					p.Start("get", url, flags...).AwaitExit(0)
+					if othersMay(f, p.Out, closed) || !othersMay(f, p.Out, "in/1") || !othersMay(f, p.Out) {
+						f.Errorf("of %d files from %s, %s is not just what is closed", files, url, closed)
+					}
+					f.Mete("verify", p.Out)
+					f.Must(os.Chmod(filepath.Join(data, closed), 0o644))
+				}
+				if !othersMay(f, p.Out, "in/0") {
+					f.Errorf("of %d files from %s, one that was opened again stays closed", files, url)
+				}
+			})
+		}
+	}
+}
+
+func TestACopyUnderASealStaysClosedUntilTheVaultGivesItsModes(t *testing.T) {
+	t.Parallel()
+	onlyRanges := func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if r.Header.Get("Range") == "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			vault.ServeHTTP(w, r)
+		}
+	}
+	prepare := func(f *Fleet) (*Peer, []string) {
+		flags := sealOpenly(f, 3)
+		f.Must(os.Chmod(filepath.Join(f.Dir, DataName, "in/1"), 0o600))
+		f.Vault.Intercept(onlyRanges)
+		return f.Peers[0], flags
+	}
+	runAlone(t, "get", func(f *Fleet) {
+		p, flags := prepare(f)
+		for run, vault := range []Interceptor{onlyRanges, onlyRanges, nil, onlyRanges} {
+			f.Vault.Intercept(vault)
+			p.Get(flags...).AwaitExit(0)
+			if open := othersMay(f, p.Out); open != (run >= 2) || open && othersMay(f, p.Out, "in/1") {
+				f.Errorf("after run %d, the top is open: %t; the file is: %t", run, open, othersMay(f, p.Out, "in/1"))
+			}
+		}
+	})
+	runAlone(t, "agent", func(f *Fleet) {
+		p, flags := prepare(f)
+		p.Agent(append(flags, "--settle", "0s")...).Await(switchedEvent)
+		current := filepath.Join(p.Out, "current")
+		if othersMay(f, current) {
+			f.Errorf("the version is open")
+		}
+		f.Vault.Intercept(nil)
+		if !Until(func() bool { return othersMay(f, current) }) || othersMay(f, current, "in/1") {
+			f.Errorf("the version has not taken the vault's modes")
+		}
+	})
+}
