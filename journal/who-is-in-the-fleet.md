@@ -27,15 +27,22 @@ None of the rejected ones was built.
 The first table of fates let two and a half virtual hours pass in each row, and took 35 s a row. It now takes one scrape of an old page and one of a new.
 The day that a node is remembered is tested on bare hosts, with 800 nodes under `-tags full`.
 
+A trial with 120 real agents stopped 20, killed 10, restarted 5 of those at new addresses, and then killed the node of `--join`. It left one ghost in two runs of eight.
+Neither was traced, but reading gave two ways. A restarted agent said goodbye for its last run only once, perhaps only to the node of `--join`. It now remembers
+which nodes had it on their rolls, and repeats that goodbye until four have heard it. And a holder could miss a goodbye while the other three left, so a goodbye now goes
+to up to eight more nodes. Six runs then had no ghost, which is too few to show that none remains.
+
 ## What it cost
 
 - **Requests.** A wait costs every agent one look, where it cost one agent. For a plain tree of files that is a listing each.
 - **Liars.** Any admitted node can cause ten looks, and then one a minute, or one in up to ten minutes for a large tree. Only viewers and namesakes had the first rate before.
 - **Availability.** A node that is killed or switched off, or whose goodbye nobody hears, fails a wait without `--tolerate` for 25 hours. That was an hour, or no time if its port refused.
   25 hours lets the next night's wait see a crash.
-- **Time.** An exit takes one more call, and up to 3 s if no holder answers.
+- **Time.** An exit takes about a dozen calls at once, and up to 3 s if no holder answers.
 - **Protocol.** Introductions carry a token, and there are two new calls. A follower's folder has a new file, `note-roll`.
 
 ## What remains
 
 With plain files, or where nodes may lie, nothing says that one agent's version is later than the others'. So `--tolerate` can cover the one agent whose mirror is ahead.
+
+If every node that heard a goodbye leaves for good, while one that missed it stays, the node that said it is down for the rest of its 25 hours.

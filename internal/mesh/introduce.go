@@ -31,6 +31,7 @@ const (
 	referred          = 3 // the callee lacks this dataset, and a list of nodes that have it follows; see rendezvous.go
 
 	introductions = 4  // so many nodes are to know a follower
+	quickRounds   = 5  // which take half a minute
 	mostTried     = 16 // nodes in a round
 
 	introduceTimeout = 10 * time.Second
@@ -73,8 +74,8 @@ func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn)
 		h.roll.addGoodbyes(words[2:], conn)
 	}
 	h.roll.add(RollEntry{Run: run}, meetingOn(conn))
-	conn.Write([]byte{accepted})                                 // a caller that has gone needs no answer
-	if _, holders, _ := h.enrolment.state(); len(holders) == 0 { // the first node of a fleet has had nobody to introduce itself to
+	conn.Write([]byte{accepted})                           // a caller that has gone needs no answer
+	if _, _, self := h.enrolment.state(); self.id == nil { // the first node of a fleet has had nobody to introduce itself to
 		h.Reintroduce()
 	}
 }
@@ -86,8 +87,11 @@ func (h *Host) Introduce(ctx context.Context, advertise string) {
 	for round := 0; ctx.Err() == nil; {
 		wait := time.Second / 10
 		if self, ok := h.introduction(advertise); ok {
-			if h.introduceToSome(ctx, self, seed) == 0 {
+			earlier, _, _ := h.enrolment.state()
+			if heard := h.introduceToSome(ctx, self, seed, earlier); heard == 0 {
 				seed = maphash.MakeSeed()
+			} else if heard == introductions || round >= quickRounds {
+				h.enrolment.told(earlier)
 			}
 			wait = backoff.Doubled(time.Second, reintroduceEvery, round)
 			round++
@@ -175,7 +179,7 @@ func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.S
 		return all
 	}
 	_, others, _ := h.enrolment.state()
-	recent, _ := h.Followers(introductions)
+	recent, _ := h.Followers(introductions + witnesses)
 	for _, address := range recent {
 		others = append(others, At(address))
 	}
@@ -188,10 +192,9 @@ func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.S
 }
 
 // introduceToSome makes one round, and returns how many nodes have accepted.
-func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed) int {
+func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed, earlier []string) int {
 	heard, seen, mayRefer := 0, map[Target]bool{}, mostTried
 	rest := h.candidates(ctx, self, seed)
-	earlier, _, _ := h.enrolment.state()
 	for _, to := range rest {
 		seen[to] = true
 	}
@@ -206,7 +209,6 @@ func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maph
 		for _, answer := range answers {
 			if answer.accepted {
 				heard++
-				h.enrolment.told(earlier)
 			}
 			for _, address := range answer.referrals {
 				if to := At(address); !seen[to] && mayRefer > 0 {

@@ -39,6 +39,7 @@ const (
 
 	maxSecrets   = 4  // in one call
 	maxToken     = 32 // bytes, of a secret too
+	witnesses    = 8  // nodes that are told a goodbye, beside the holders
 	maxRollEntry = 2 << 10
 
 	goodbyeTimeout = 3 * time.Second
@@ -201,7 +202,7 @@ type enrolment struct {
 	secret string
 
 	mu      sync.Mutex
-	earlier []string // the secrets of earlier runs, until some node has been told them
+	earlier []string // the secrets of earlier runs, until enough nodes have been told them
 	self    introduction
 	holders []Target // that were sent an introduction, the latest first
 }
@@ -218,7 +219,7 @@ func (e *enrolment) sentTo(to Target, self introduction) {
 	e.self, e.holders = self, append([]Target{to}, others[:min(len(others), mostTried-1)]...)
 }
 
-// told notes that some node has the goodbyes of these earlier runs.
+// told notes that enough nodes have the goodbyes of these earlier runs.
 func (e *enrolment) told(secrets []string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -235,18 +236,26 @@ func (e *enrolment) state() (earlier []string, holders []Target, self introducti
 type SavedRoll struct {
 	Entries map[RollEntry]Meeting
 	Secrets []string // of the runs for which nobody may have said goodbye, the latest last
+	Holders []string // the addresses of the nodes that have those runs on their rolls, if the fleet has no roster
 }
 
 // SaveRoll returns what a later process is to give RestoreRoll.
 func (h *Host) SaveRoll() SavedRoll {
-	earlier, _, _ := h.enrolment.state()
+	earlier, holders, _ := h.enrolment.state()
+	var addresses []string
+	for _, to := range holders[:min(len(holders), introductions)] {
+		if to.Peer == fleet.NoMember {
+			addresses = append(addresses, to.Address)
+		}
+	}
+	slices.Sort(addresses)
 	h.roll.mu.Lock()
 	defer h.roll.mu.Unlock()
 	h.roll.expire()
-	return SavedRoll{maps.Clone(h.roll.entries), append(earlier, h.enrolment.secret)}
+	return SavedRoll{maps.Clone(h.roll.entries), append(earlier, h.enrolment.secret), addresses}
 }
 
-// RestoreRoll adds the roll of an earlier process, and has the next introduction say goodbye for that process.
+// RestoreRoll adds the roll of an earlier process, and has the next introductions say goodbye for that process.
 func (h *Host) RestoreRoll(saved SavedRoll) {
 	h.roll.mu.Lock()
 	heard := h.roll.entries
@@ -260,6 +269,11 @@ func (h *Host) RestoreRoll(saved SavedRoll) {
 	defer e.mu.Unlock()
 	earlier := slices.DeleteFunc(slices.Clone(saved.Secrets), func(s string) bool { return s == e.secret })
 	e.earlier = earlier[max(len(earlier)-maxSecrets+1, 0):]
+	for _, address := range saved.Holders {
+		if !slices.Contains(e.holders, At(address)) {
+			e.holders = append(e.holders, At(address))
+		}
+	}
 	h.Reintroduce()
 }
 
@@ -306,41 +320,44 @@ func (p *process) Leave() {
 	defer cancel()
 	var all sync.WaitGroup
 	for _, h := range p.allHosts() {
-		all.Go(func() {
-			if _, holders, self := h.enrolment.state(); len(holders) > 0 && !h.sayGoodbye(ctx, self, holders) {
-				others := slices.DeleteFunc(h.candidates(ctx, self, maphash.MakeSeed()), func(to Target) bool { return slices.Contains(holders, to) })
-				h.sayGoodbye(ctx, self, others)
-			}
-		})
+		all.Go(func() { h.sayGoodbye(ctx) })
 	}
 	all.Wait()
 }
 
-// sayGoodbye reports whether any of some nodes has heard it. One is enough, since 'mete status' reads every roll.
-func (h *Host) sayGoodbye(ctx context.Context, self introduction, nodes []Target) bool {
+// sayGoodbye tells the nodes that have this one on their rolls. 'mete status' reads every roll, so one that hears it is enough.
+// Some others are told too, in case a holder misses it and the rest then leave.
+func (h *Host) sayGoodbye(ctx context.Context) {
+	earlier, holders, self := h.enrolment.state()
+	if self.id == nil {
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	earlier, _, _ := h.enrolment.state()
-	var grace *time.Timer
-	heard := sync.OnceFunc(func() { grace = time.AfterFunc(goodbyeGrace, cancel) })
+	heard := sync.OnceFunc(func() { time.AfterFunc(goodbyeGrace, cancel) })
+	line := strings.Join(append(earlier, h.enrolment.secret), " ")
 	var calls sync.WaitGroup
-	for _, to := range nodes {
-		calls.Go(func() {
-			call := NewCall(self.id, to, goodbyeProtocol)
-			if call.job = self.job; call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error {
-				if self.id.Is(*call.Callee) {
-					return ErrSelf
-				}
-				fmt.Fprintln(conn, strings.Join(append(slices.Clip(earlier), h.enrolment.secret), " ")) // if this fails, so does the read
-				_, err := io.ReadFull(conn, make([]byte, 1))
-				return err
-			}) == nil {
+	tell := func(to Target) {
+		call := NewCall(self.id, to, goodbyeProtocol)
+		call.job = self.job
+		_ = call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error { // if nobody hears it, this node counts as down
+			if self.id.Is(*call.Callee) {
+				return ErrSelf
+			}
+			fmt.Fprintln(conn, line) // if this fails, so does the read
+			_, err := io.ReadFull(conn, make([]byte, 1))
+			if err == nil {
 				heard()
 			}
+			return err
 		})
 	}
-	if calls.Wait(); grace != nil {
-		grace.Stop()
+	for _, to := range holders {
+		calls.Go(func() { tell(to) })
 	}
-	return grace != nil
+	others := slices.DeleteFunc(h.candidates(ctx, self, maphash.MakeSeed()), func(to Target) bool { return slices.Contains(holders, to) })
+	for _, to := range others[:min(len(others), witnesses)] {
+		calls.Go(func() { tell(to) })
+	}
+	calls.Wait()
 }

@@ -130,6 +130,37 @@ func TestANodeThatFallsSilentIsDownForADayAndOneThatSaysGoodbyeIsNot(t *testing.
 	}
 }
 
+func TestAnEarlierRunStaysReplacedWhenTheNodeOfJoinIsLost(t *testing.T) {
+	inTown(t, 0, func(c *town) {
+		hosts := c.followers(8, time.Second)
+		last := hosts[7]
+		for i := range 7 { // as links would
+			last.Met(fmt.Sprintf("f%d:1", i), "")
+		}
+		c.introduce(last)
+		saved := last.SaveRoll()
+		last.Close()
+		next := c.host("moved", must(c.access("moved").Identity(c.roster, nil)))
+		next.RestoreRoll(saved)
+		c.introduce(next)
+		hosts[0].Close()
+		for i := 1; i < 7; i++ {
+			for e := range hosts[i].SaveRoll().Entries {
+				if e.Token == last.Token() {
+					c.Errorf("f%d still expects the earlier run", i)
+				}
+			}
+		}
+	})
+}
+
+// introduce lets a Host make its first few rounds.
+func (c *town) introduce(h *mesh.Host) {
+	ctx, stop := context.WithTimeout(c.Context(), 5*time.Second)
+	defer stop()
+	h.Introduce(ctx, "")
+}
+
 func TestALiarsRollAffectsOnlyTheLiar(t *testing.T) {
 	for name, c := range map[string]struct {
 		lie  func(victim mesh.Run, say func(mesh.RollEntry))

@@ -20,6 +20,7 @@ import (
 	"mete/internal/state"
 	"mete/internal/status"
 	"mete/internal/status/alerttest"
+	"mete/internal/testsize"
 )
 
 // A fatedFleet has four agents on the release A, and no roster. Something happens to the last.
@@ -124,6 +125,9 @@ func TestTheWaitTheMetricsAndTheAlertsAgreeOnEachFateOfANode(t *testing.T) {
 		}, status.Standings{Current: 3, Behind: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testsize.Race && !strings.Contains(name, "returns") { // each row takes ten times as long there
+				t.Skip("this row runs without the race detector")
+			}
 			Run(t, 0, func(all *Fleet) {
 				f := &fatedFleet{waitFleet: waitFleet{Fleet: all, nodes: all.Joiners(4)}, releaser: releaser{Fleet: all}}
 				f.operator = f.nodes[0].Proof()
