@@ -23,7 +23,7 @@ import (
 type choice struct {
 	Version string
 	Content contentID
-	Move    int64 // the serial of the pointer that gave it, if any
+	Move    int64 // the LastOrder of the pointer that gave it, if any
 	Reads   int64 // the chunks that its sync took from the vault
 }
 

@@ -32,7 +32,7 @@ func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
 	}
 	turn.move.CompareAndSwap(0, p.Serial)
 	if r := a.versions.labelOf(turn.version).Release; r.Name != due.Name && turn.move.Load() == p.Serial {
-		return namedRelease{Release: r, move: p.Serial, withheld: true, interim: true, repair: true, other: due.Name}, nil
+		return namedRelease{Release: r, move: p.Serial, order: p.LastOrder(), withheld: true, interim: true, repair: true, other: due.Name}, nil
 	}
 	return due, nil
 }
@@ -40,13 +40,13 @@ func (a *agent) pick(p *repo.Pointer, peer node.Config) (namedRelease, error) {
 // pickNamed chooses among the releases that a pointer names. A node shows the current one until it has switched to that of the roll-out.
 func (a *agent) pickNamed(p *repo.Pointer, peer node.Config) (namedRelease, error) {
 	if p.Rollout == nil {
-		return namedRelease{Release: *p.Current, move: p.Serial}, nil
+		return namedRelease{Release: *p.Current, move: p.Serial, order: p.LastOrder()}, nil
 	}
 	name, err := nodeName(peer)
 	if err != nil {
 		return namedRelease{}, err
 	}
-	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, withheld: p.For(name) != &p.Rollout.Release, to: p.Rollout.To}
+	next := namedRelease{Release: p.Rollout.Release, move: p.Serial, order: p.LastOrder(), withheld: p.For(name) != &p.Rollout.Release, to: p.Rollout.To}
 	if p.Current == nil {
 		return next, nil
 	}
@@ -56,8 +56,8 @@ func (a *agent) pickNamed(p *repo.Pointer, peer node.Config) (namedRelease, erro
 	}
 	holdsNext := func(v version) bool { return a.versions.labelOf(v).Release.Name == next.Name }
 	switched := !next.withheld && (holdsNext(a.versions.current()) || holdsNext(a.versions.chosen())) && !rejected(next.Name)
-	first := namedRelease{Release: *p.Current, move: p.Serial, withheld: switched, interim: true, other: next.Name}
-	if rejected(first.Name) || a.keepsSound(first) && (switched || a.versions.confirm(a.versions.folderOf(first.Name), p.Serial)) {
+	first := namedRelease{Release: *p.Current, move: p.Serial, order: p.LastOrder(), withheld: switched, interim: true, other: next.Name}
+	if rejected(first.Name) || a.keepsSound(first) && (switched || a.versions.confirm(a.versions.folderOf(first.Name), first.order)) {
 		return next, nil
 	}
 	return first, nil

@@ -30,6 +30,8 @@ import (
 type namedRelease struct {
 	repo.Release
 	move int64 // the pointer's serial; 0 if the agent was given one release by its name
+	// order is the pointer's LastOrder. A pin lasts until that changes.
+	order int64
 	// withheld says that the node fetches and prepares the release, and does not switch to it.
 	withheld bool
 	// interim says that another release comes next, such as that of a roll-out.

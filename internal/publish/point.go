@@ -47,7 +47,11 @@ func (r *Repository) rehearse(ctx context.Context, edit func(*state) error) (*st
 	return s, edit(s)
 }
 
-// move sets what the pointer names. The clock lets a repository that is made anew, or restored from a backup, outrank the old one.
+// move sets what the pointer names.
 func (r *Repository) move(s *state, current *repo.Release, rollout *repo.Rollout) {
-	s.Current, s.Rollout, s.Serial = current, rollout, max(s.Serial+1, r.Now().UnixMilli())
+	s.Current, s.Rollout, s.Ordered = current, rollout, 0
+	r.raiseSerial(s)
 }
+
+// raiseSerial goes by the clock too, so that a repository that is made anew, or restored from a backup, outranks the old one.
+func (r *Repository) raiseSerial(s *state) { s.Serial = max(s.Serial+1, r.Now().UnixMilli()) }

@@ -363,7 +363,8 @@ func (r *Repository) finish(s *state, t *tree, p *plan, entered *repo.Release, o
 		for _, pointed := range s.Named() {
 			if pointed.Name == name {
 				*pointed = l.Releases[at]
-				r.move(s, s.Current, s.Rollout)
+				s.Ordered = s.LastOrder()
+				r.raiseSerial(s) // so that no cache can bring the old seal back
 			}
 		}
 	}

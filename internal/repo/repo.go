@@ -66,6 +66,8 @@ type Pointer struct {
 	Format int `json:"format"`
 	// Serial rises each time that Current or Rollout is set, even by a rollback. It is 0 until then.
 	Serial int64 `json:"serial"`
+	// Ordered is the Serial of the last move, if Serial has since risen only for the repair of a release that the pointer names. Otherwise it is 0.
+	Ordered int64 `json:"ordered,omitempty"`
 	// Current is nil until a release has been switched to.
 	Current *Release `json:"current,omitempty"`
 	Rollout *Rollout `json:"rollout,omitempty"`
@@ -138,6 +140,9 @@ func CheckGlob(glob string) error {
 	_, err := selection.New([]string{glob}, nil, nil)
 	return err
 }
+
+// LastOrder returns the serial of the last command that pointed the fleet at a release. A repair is no such command.
+func (p *Pointer) LastOrder() int64 { return cmp.Or(p.Ordered, p.Serial) }
 
 // For returns the release that the pointer gives the node with this name, or nil if it names none.
 func (p *Pointer) For(node string) *Release {

@@ -260,6 +260,8 @@ func TestAnyMoveOfThePointerEndsAPin(t *testing.T) {
 					r.Must(os.Symlink("releases/A", k.link()))
 				})
 				r.stayOn("A", p)
+				r.publish("B", "B", "--rehash", "--no-switch") // a repair is no move
+				r.stayOn("A", p)
 				if view, _ := r.Status(); view.States[status.Pinned] != 1 {
 					r.Errorf("status shows %v", view.States)
 				}
