@@ -96,6 +96,4 @@ unchanged ones, so a late peer is spared those too.
   that were asked for. So the ceiling needs room for one pack.
 - A pack is reported as saved only when all its files are. Files that an earlier job saved are kept
   meanwhile, and are not read again.
-- Damage that is found while a job runs costs the whole pack, as it does a piece of a large file.
-  Damage that is found at the start costs only the damaged files.
-- A file that was renamed into a changed pack costs no read, but peers send it to each other.
+- Damage costs its holder only the damaged files. A neighbour that lacks the pack may still read all of it.

@@ -25,7 +25,7 @@ A fact of an earlier release has none, and counts if it was gained since the mac
 **Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes.
 A `get` or an agent whose source is a path on a local disk, with no seal, reads it all again after a restart of the machine. The first publish after a restart reads every file.
 
-**Not covered.** An NFS client cannot see that its server has lost power.
+**Not covered.** An NFS client cannot see that its server has lost power. For a disk that is mounted inside a source, only a restart of the machine counts: counting its mount too made a tree cost a whole read whenever that disk had been away.
 
 ## Bytes that only a hash has led to
 
@@ -41,6 +41,8 @@ that a restart could not account for, and filled the log with retractions. A fac
 
 Dropping every guess was tried by a reviewer, and failed four tests: bytes that were cut differently, or read in part, have no root to be found by. Those remain guesses, and are copied and not linked.
 
+If files take each other's names while the piece size changes too, an unfinished sync keeps only the pieces that it has whole in the new cut.
+
 Retractions are joined and searched by offset, but one is still kept for as long as a file has its name. To drop it safely would take a pass over every kept version's log.
 
 ## Lent files
@@ -52,3 +54,9 @@ One piece could rule a file out more cheaply, but the seal's table has not come 
 
 Comparing only with the current release would have left the canaries of a roll-out with no hints, and a publisher who never switches with hints from the first release alone.
 So a seal gets two changes, if the current release is among the last nine. The format only gains fields.
+
+## The test of the whole kind
+
+`TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` now also draws rotations, stale lists, `--reuse` and early restarts, from a second stream of random numbers, so that the recorded sequences stay as they were.
+Its first 300 seeds found that a stale hash could still prove bytes that an earlier seal had saved under the same name. `Judge.Stale` now rules those out too.
+They also showed that a run whose list is stale reads some saved chunks of other files while it looks for the cause. The model does not hold that run to the meter.

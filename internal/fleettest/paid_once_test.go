@@ -69,6 +69,8 @@ type holding struct {
 
 	// renamed says that its file has been renamed under a seal, and that no run has saved it since. Only a manifest shows it to be that file's.
 	renamed bool
+	// rotated says that another file has taken its file's name. A seal then finds only whole pieces, by their roots.
+	rotated bool
 	// pieces are the longer ones in which it was paid for or saved, as ranges of its file's chunks. One hash names all of such a piece.
 	pieces [][2]int
 }
@@ -83,10 +85,10 @@ func (h *holding) owed(now terms) bool {
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
 		switch {
-		case (h.renamed || was.marked && !h.own) && now.proof == noProof:
+		case (h.renamed || was.marked && !(h.own && comparable(h.readBy))) && now.proof == noProof:
 			return false
 		case now.level < 2 && now.proof >= vaultsSeal:
-			return true
+			return !h.rotated || was.proof >= vaultsSeal && was.sealPiece == now.sealPiece
 		case !comparable(was):
 			return false
 		case now.level == 2:
@@ -145,7 +147,8 @@ func (s *sequence) served(peer, file string, nth int64) {
 	id := chunkID{s.files[file], int(nth)}
 	h := s.holding(peer, id)
 	lent := id.content == s.lent && s.now.level < 2 && s.now.proof != noProof
-	if id.content != s.stale && (lent || h.owed(s.now) && !(s.byHash && s.now.proof != hashes)) {
+	// A run whose list is stale looks for the cause of the failure, and may read any chunk for that. The next is held to what was saved.
+	if s.stale == "" && (lent || h.owed(s.now) && !(s.byHash && s.now.proof != hashes)) {
 		s.again[peer] = append(s.again[peer], id)
 		s.Logf("%s buys %v again: %+v", peer, id, []any{h.paid, h.readBy, h.savedBy})
 	}
@@ -196,6 +199,11 @@ func (s *sequence) rotate() {
 	s.move(other, one)
 	s.move("spare", other)
 	s.rotated = true
+	for _, disk := range s.disks {
+		for id, h := range disk {
+			h.rotated = id.content == s.files[one] || id.content == s.files[other]
+		}
+	}
 }
 
 func (s *sequence) move(name, to string) {
@@ -298,6 +306,7 @@ func (s *sequence) stop(p *Peer, how ending) {
 	if p.Stop(); p.Count(DoneEvent) > 0 {
 		p.AwaitDone()
 		for _, h := range s.disks[p.Name] { // only this run's record is left
+			h.rotated = false
 			h.savedBy, h.renamed, h.own, h.readBy = []terms{s.now}, false, h.own && (h.readBy == s.now || h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
 		}
 		return
@@ -416,14 +425,21 @@ func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			testsize.Sample(t, 3)
-			Run(t, 2+seed%2, func(f *Fleet) {
-				s := newSequence(f, seed)
-				s.more = rand.New(rand.NewPCG(uint64(seed), 1))
-				s.play()
-			})
+			playWidely(t, seed)
 		})
 	}
 }
+
+func playWidely(t *testing.T, seed int) {
+	Run(t, 2+seed%2, func(f *Fleet) {
+		s := newSequence(f, seed)
+		s.more = rand.New(rand.NewPCG(uint64(seed), 1))
+		s.play()
+	})
+}
+
+// A file is saved under a seal that was made without the vault, and then has its hash. It changes, and the list does not.
+func TestAStaleListProvesNoBytesThatASealOnceHad(t *testing.T) { playWidely(t, 77000228) }
 
 func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 	Run(t, 2, func(f *Fleet) { newSequence(f, 514).play() })

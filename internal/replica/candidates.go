@@ -82,10 +82,12 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 	all := slices.Concat(foreign, own)
 	foreign = append(foreign, b.restateAll(all)...)
 	b.replaces = slices.ContainsFunc(all, func(f facts.Fact) bool {
-		return f.File.Name == b.is.Name && facts.IsRoot(h.job, file, f) && h.known.judge.Replaced(file, f)
+		return f.File.Name == b.is.Name && !f.Why.Partial && h.known.judge.Replaced(file, f)
 	})
 	superseded, overtaken := h.superseded(file, all), h.known.judge.Overtaken(file, all)
-	unrelated := func(f facts.Fact) bool { return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) }
+	unrelated := func(f facts.Fact) bool {
+		return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) || h.known.stale.Has(file) && !h.known.judge.Same(file, f)
+	}
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
 	all = slices.Concat(foreign, own)
 	age := func(f facts.Fact) int64 { // what is known under a former name is older than all the rest

@@ -3,6 +3,7 @@ package nightly
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,13 +70,13 @@ func TestAnInsertionCostsLittleWhicheverReleasesCameBetween(t *testing.T) {
 
 func TestSmallFilesThatWereOnlyRenamedAreNotSentAgain(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		const count, chunks = 60, 4
+		const count, chunks = 200, 2
 		old, renamed := map[string][]byte{}, map[string][]byte{}
 		for n := range count {
-			old[fmt.Sprintf("%02d-a", n)] = Chunks(chunks, fmt.Sprint(n))
-			renamed[fmt.Sprintf("%02d-b", n)], renamed[fmt.Sprintf("%02d-c", n)] = Chunks(chunks, fmt.Sprint(n)), fmt.Append(nil, "new ", n)
+			old[fmt.Sprintf("%03d-a", n)] = Chunks(chunks, fmt.Sprint(n))
+			renamed[fmt.Sprintf("%03d-b", n)], renamed[fmt.Sprintf("%03d-c", n)] = Chunks(chunks, fmt.Sprint(n)), fmt.Append(nil, "new ", n)
 		}
-		publishTree(f, "", "old", old, "--peers", "3")
+		publishTree(f, "", "old", old, "--peers", "3", "--piece-size", fmt.Sprint(30*ChunkSize))
 		getRelease(f, "old", old)
 		publishTree(f, "", "renamed", renamed)
 		getRelease(f, "renamed", renamed)
@@ -175,6 +176,40 @@ func TestWhatAFollowerMayHaveSaidIsNotKeptOnceFollowersMayLie(t *testing.T) {
 				}
 				if (kept < 2*chunks*ChunkSize) != followed || kept == 0 {
 					f.Errorf("the members have kept %d bytes", kept)
+				}
+			})
+		})
+	}
+}
+
+func TestDamageThatANeighboursRequestShowsCostsOnlyTheDamagedFileOfAPack(t *testing.T) {
+	t.Parallel()
+	for _, sealed := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed: ", sealed), func(t *testing.T) {
+			Run(t, 2, func(f *Fleet) {
+				for n := range 300 {
+					f.Vault.Put(fmt.Sprint("small", n), Chunks(1, fmt.Sprint(n)))
+				}
+				flags := []string{"--beta", "0.5", "--linger", "1h"}
+				if sealed {
+					flags = append(flags, "--seal", filepath.Join(f.Dir, "data.seal"))
+					f.Mete("seal", "--from", filepath.Join(f.Dir, DataName), "--out", flags[len(flags)-1], "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "2")
+				}
+				first := f.Peers[0]
+				first.Get(flags...).Await(DoneEvent)
+				f.Must(os.WriteFile(filepath.Join(first.Out, "small7"), Chunks(1, "rot"), 0))
+				f.Vault.TakeBill()
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					if reader, _, _ := r.BasicAuth(); reader != first.Name && r.Header.Get("Range") != "" { // so the first must mend its own pack
+						<-r.Context().Done()
+						return
+					}
+					vault.ServeHTTP(w, r)
+				})
+				f.Peers[1].Get(flags...)
+				f.Peers[1].AwaitDone()
+				if bill := f.Vault.TakeBill(); bill.Total != 1 {
+					f.Errorf("the bill is %+v", bill)
 				}
 			})
 		})

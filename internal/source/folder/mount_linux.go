@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,32 +20,26 @@ var mountTable = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\
 // localKinds are the file systems whose change times this machine's kernel keeps.
 var localKinds = []string{"ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "bcachefs", "zfs", "overlay"}
 
-// mountAt covers the disk that holds a path, and those that are mounted below it.
+// mountAt names the mount of the disk that holds a path. Of the disks below it only a restart of the machine counts,
+// since the whole tree would otherwise be read again whenever one of them had been away.
 func mountAt(path string) (m dataset.Mount) {
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path = real
 	}
 	table, _ := os.ReadFile("/proc/thread-self/mountinfo")
-	var mounts []uint64
-	for _, device := range localDevices(string(table), filepath.Clean(path)) {
-		mounts = append(mounts, tripwire.MountOf(device))
-	}
-	slices.Sort(mounts)
-	for _, mount := range slices.Compact(mounts) {
-		m.ID = m.ID*31 + mount
-	}
-	if m.ID != 0 {
-		m.Booted = bootTime()
+	if device, local := localDevice(string(table), filepath.Clean(path)); local {
+		m = dataset.Mount{ID: tripwire.MountOf(device), Booted: bootTime()}
 	}
 	return m
 }
 
-// localDevices finds those of mountAt in a table of mounts. Of two mounts at one point, the later hides the earlier.
-func localDevices(table, path string) (devices []uint64) {
+// localDevice reports whether a table of mounts has a local disk at or below a path. It returns the device of the one that holds
+// the path, or else zero. Of two mounts at one point, the later hides the earlier.
+func localDevice(table, path string) (device uint64, local bool) {
 	within := func(path, folder string) bool {
 		return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
 	}
-	local, holder := map[string][]uint64{}, ""
+	holder, below := "", false
 	for line := range strings.Lines(table) {
 		mount, what, _ := strings.Cut(line, " - ")
 		fields := strings.Split(mount, " ")
@@ -52,24 +47,19 @@ func localDevices(table, path string) (devices []uint64) {
 			continue
 		}
 		point := mountTable.Replace(fields[4])
-		if within(path, point) && len(point) >= len(holder) {
-			delete(local, holder)
-			holder = point
-		} else if !within(point, path) {
-			continue
-		}
-		local[point] = nil
-		if kind, _, _ := strings.Cut(what, " "); slices.Contains(localKinds, kind) {
-			before, after, _ := strings.Cut(fields[2], ":")
-			major, _ := strconv.ParseUint(before, 10, 32)
-			minor, _ := strconv.ParseUint(after, 10, 32)
-			local[point] = []uint64{unix.Mkdev(uint32(major), uint32(minor))}
+		kind, _, _ := strings.Cut(what, " ")
+		isLocal := slices.Contains(localKinds, kind)
+		if !within(path, point) {
+			below = below || isLocal && within(point, path)
+		} else if len(point) >= len(holder) {
+			var major, minor uint32
+			if holder, local = point, isLocal; local {
+				_, _ = fmt.Sscanf(fields[2], "%d:%d", &major, &minor) // or else only a restart counts
+			}
+			device = unix.Mkdev(major, minor)
 		}
 	}
-	for _, device := range local {
-		devices = append(devices, device...)
-	}
-	return devices
+	return device, local || below
 }
 
 func bootTime() int64 {

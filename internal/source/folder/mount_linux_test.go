@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -14,14 +13,12 @@ func TestAMountCoversTheLocalDisksOfATreeAndNoOthers(t *testing.T) {
 4 1 8:4 / /database rw - ext4 /dev/sda4 rw
 5 1 8:5 / /hidden rw - ext4 /dev/sda5 rw
 6 5 0:6 / /hidden rw - lustre servers:/ rw
+7 2 8:7 / /shared/mixed/local rw - ext4 /dev/sda7 rw
 `
-	for path, want := range map[string][]uint32{"/data": {1, 3}, "/data/ref/more disk/a": {3}, "/database/a": {4}, "/shared/ref": nil, "/hidden/a": nil} {
-		var got []uint32
-		for _, device := range localDevices(table, path) {
-			got = append(got, unix.Minor(device))
-		}
-		if slices.Sort(got); !slices.Equal(got, want) {
-			t.Errorf("%s lies on the local disks %v, not %v", path, want, got)
+	const none, bootOnly = -1, 0
+	for path, want := range map[string]int{"/data": 1, "/data/ref/more disk/a": 3, "/database/a": 4, "/shared/ref": none, "/hidden/a": none, "/shared/mixed": bootOnly} {
+		if device, local := localDevice(table, path); local != (want != none) || local && int(unix.Minor(device)) != want {
+			t.Errorf("%s lies on a local disk: %t, which is number %d and not %d", path, local, unix.Minor(device), want)
 		}
 	}
 }
