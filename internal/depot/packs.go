@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -66,6 +67,24 @@ func (d *Depot) recoverMembers(record []byte) {
 // keepMembers makes a partial of the members that have a root. The lock is held.
 func (d *Depot) keepMembers(piece int, kept MemberRoots) {
 	d.partials.add(partial{run: run{Piece: uint32(piece)}, members: string(kept)})
+}
+
+// membersIn returns a pack with what another copy has of those kept files that are not among the chunks, as they have failed their roots. It is nil if there are none.
+func (d *Depot) membersIn(folder string, piece int, partials []partial, chunks map[int][]byte) (data []byte) {
+	for _, r := range partials {
+		for e := range r.ranges(d.job) {
+			if r.members == "" || chunks[e.At] != nil {
+				continue
+			} else if f, err := disk.OpenPlain(disk.Join(folder, d.job.Files[e.File].Name), int64(e.Size)); err == nil {
+				if data == nil {
+					data = make([]byte, d.job.Layout.Piece(piece).Size)
+				}
+				_, _ = f.ReadAt(e.Of(data), 0) // the root will tell
+				f.Close()
+			}
+		}
+	}
+	return data
 }
 
 // KeptBytes returns, for each pack that began with only some of its files, the size of those.

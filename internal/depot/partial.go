@@ -203,6 +203,11 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 		}
 	}
 	take(inPlace) // or as much as the file has of it
+	for _, folder := range d.copies {
+		if data := d.membersIn(folder, piece, partials[piece], chunks); data != nil {
+			take(data)
+		}
+	}
 	if len(part) > 0 {
 		take(unfoldPart(d.job.Layout.Piece(piece), part))
 	}

@@ -153,7 +153,9 @@ func (d *Depot) factAbout(g grounds) facts.Fact {
 }
 
 // Inherit takes over what an import has found. Call it before any piece is read or written.
-func (d *Depot) Inherit(l Legacy) { d.witness.proven, d.stays = slices.Clone(l.Proven), l.Stays }
+func (d *Depot) Inherit(l Legacy) {
+	d.witness.proven, d.stays, d.copies = slices.Clone(l.Proven), l.Stays, l.Copies
+}
 
 // IsProvenPack reports whether a piece is a pack whose files have all come unread from a finished copy, with their facts.
 func (d *Depot) IsProvenPack(piece int) bool {

@@ -203,3 +203,27 @@ func TestAChangeThatKeepsItsPiecesRootReachesEveryPeer(t *testing.T) {
 		n.release()
 	})
 }
+
+func TestASmallFileThatHasRottedInTheTwinIsTakenFromTheVersionInUse(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(1, 0)), sums: map[string]string{}, flags: []string{"--every", "1h", "--settle", "0s", "--hard-links=false"}}
+		skipIfFull(f)
+		n.large = n.random(4<<20 + 100_000)
+		for i := range 120 {
+			f.Vault.Put(fmt.Sprintf("small/%03d", i), n.random(100))
+		}
+		n.release()
+		for _, name := range []string{"small/049", "small/051"} { // at least one shares a pack with the file that changes
+			path := filepath.Join(n.twin(f.Peers[0]), name)
+			info, err := os.Stat(path)
+			f.Must(err)
+			f.Must(os.WriteFile(path, make([]byte, 100), 0))
+			f.Must(os.Chtimes(path, info.ModTime(), info.ModTime()))
+		}
+		f.Vault.Put("small/050", n.random(100))
+		n.release()
+		if read := f.Vault.TakeBill().ByFile; read["small/049"]+read["small/051"] > 0 {
+			f.Errorf("the vault has served %v", read)
+		}
+	})
+}
