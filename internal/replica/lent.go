@@ -348,7 +348,7 @@ func (h *importer) addLent(ctx context.Context, e *earlier) {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			for nth, root := range roots {
-				e.leads = append(e.leads, lead{keyOf(root), int32(len(e.names)), int32(nth)})
+				e.addHashed(lead{keyOf(root), int32(len(e.names)), int32(nth)}, info.Size)
 			}
 			e.lentFrom[int32(len(e.names))], e.names = all[n].root, append(e.names, all[n].name)
 		}

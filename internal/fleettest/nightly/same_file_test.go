@@ -215,3 +215,23 @@ func TestDamageThatANeighboursRequestShowsCostsOnlyTheDamagedFileOfAPack(t *test
 		})
 	}
 }
+
+func TestFilesThatANewPieceSizePutsInPacksCountAsReused(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		const count, chunks = 40, 3
+		files := map[string][]byte{}
+		for n := range count {
+			files[fmt.Sprintf("%02d-old", n)] = Chunks(chunks, fmt.Sprint(n))
+		}
+		publishTree(f, "", "fine", files, "--piece-size", fmt.Sprint(2*ChunkSize))
+		getRelease(f, "fine", files)
+		for n := range count {
+			files[fmt.Sprintf("%02d-new", n)] = fmt.Append(nil, n)
+		}
+		publishTree(f, "", "coarse", files, "--piece-size", fmt.Sprint(30*ChunkSize))
+		getRelease(f, "coarse", files)
+		if done := f.Peers[0].Events(event.Done); done[len(done)-1].ReusedBytes != count*chunks*ChunkSize {
+			f.Errorf("%d bytes are said to be reused", done[len(done)-1].ReusedBytes)
+		}
+	})
+}
