@@ -128,7 +128,7 @@ func TestChangesTakeFewLinesAndOpenNothingElse(t *testing.T) {
 		"chgrp -R":        {[]func(string, *disk.Access){where(below(""), func(a *disk.Access) { a.Group = 9 })}, "** group=9\n"},
 		"two files":       {[]func(string, *disk.Access){where(below("docs/", "docs/"), closing)}, "docs/a file-mode=600\ndocs/b file-mode=600\n"},
 		"all but one":     {[]func(string, *disk.Access){where(below("raw/deep/", "raw/deep/", "raw/deep/07"), closing)}, "raw/deep/07 file-mode=644\nraw/deep/** file-mode=600\n"},
-		"seen half way":   {[]func(string, *disk.Access){where(func(name string) bool { return name < "raw/50" }, closing), where(below(""), closing)}, ""},
+		"seen half way":   {[]func(string, *disk.Access){where(func(name string) bool { return name < "raw/50" }, closing), where(below(""), closing)}, "** folder-mode=700 file-mode=600\n"},
 		"and then undone": {[]func(string, *disk.Access){where(below(""), closing), where(below(""), func(a *disk.Access) { a.Perm |= a.Perm & 0o500 >> 3 })}, "** folder-mode=750 file-mode=640\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -144,6 +144,73 @@ func TestChangesTakeFewLinesAndOpenNothingElse(t *testing.T) {
 	opened := record(t, parse(t, "** file-mode=600"), names, where(below("raw/deep/", "raw/deep/", "raw/deep/07"), func(a *disk.Access) { a.Perm = 0o644 }))
 	if got := opened.Apply(plain("raw/deep/later")).Perm; got != 0o600 {
 		t.Errorf("after most files were opened, a new one gets %o", got)
+	}
+}
+
+// However a recursive command is cut into looks, it holds for names that come later, and under a default list for every version.
+func TestARecursiveCommandThatIsSeenInPartsBecomesOneRule(t *testing.T) {
+	names := []string{"/", "README"}
+	for _, folder := range []string{"calls/", "raw/", "raw/deep/", "tiny/"} {
+		names = append(names, folder)
+		for i := range map[string]int{"calls/": 30, "raw/": 5, "raw/deep/": 20, "tiny/": 1}[folder] {
+			names = append(names, fmt.Sprintf("%s%02d", folder, i))
+		}
+	}
+	handedDown, _ := disk.ParseACL("g::r-x,g:90:r-x", false)
+	granted, _ := disk.ParseACL("g::r-x,g:89:r--,g:90:r-x", false)
+	capped := func(name string) Entry {
+		e := plain(name)
+		e.Base.Perm, e.Base.ACL, e.Capped = e.Base.Perm&^0o007, handedDown, true
+		return e
+	}
+	for command, change := range map[string]func(*disk.Access){
+		"chmod g-r,o-r": func(a *disk.Access) { a.Perm &^= 0o044 },
+		"chmod g+w":     func(a *disk.Access) { a.Perm |= 0o020 },
+		"chgrp":         func(a *disk.Access) { a.Group = 9 },
+		"setfacl":       func(a *disk.Access) { a.ACL = granted },
+	} {
+		for seed := range uint64(60) {
+			rng, rs, entry := rand.New(rand.NewPCG(seed, 0)), parse(t, ""), []func(string) Entry{plain, capped}[seed%2]
+			for done := 0; done < len(names); {
+				done = min(done+1+rng.IntN(1+int(seed)), len(names))
+				var entries []Observed
+				for i, name := range names {
+					e := Observed{Entry: entry(name), Fit: func(perm fs.FileMode) fs.FileMode { return perm }}
+					want := e.Base
+					if i < done {
+						change(&want)
+					}
+					e.Stated = Changes(rs.Apply(e.Entry), want, e.Folder)
+					entries = append(entries, e)
+				}
+				slices.SortFunc(entries, func(a, b Observed) int { return strings.Compare(a.Name, b.Name) })
+				rs.Record(slices.Values(entries))
+				rs = parse(t, string(rs.Text()))
+			}
+			text := strings.TrimPrefix(string(rs.Text()), heading)
+			for _, name := range append([]string{"new", "new/", "new/a", "raw/new", "tiny/new/"}, names...) {
+				want := entry(name).Base
+				if change(&want); rs.Apply(entry(name)) != want || strings.Count(text, "\n") != 1 {
+					t.Fatalf("%s, seed %d: %q gets %+v from\n%s", command, seed, name, rs.Apply(entry(name)), text)
+				}
+			}
+			stricter := Entry{Name: "raw/secret", Base: disk.Access{Perm: 0o600}, Capped: true}
+			if got := rs.Apply(stricter); got.Perm != 0o600 {
+				t.Fatalf("%s, seed %d: a file that another default list has closed gets %+v from\n%s", command, seed, got, text)
+			}
+		}
+	}
+}
+
+func TestFilesThatAreOpenedInAClosedFolderOpenNoLaterOne(t *testing.T) {
+	names := []string{"/", "a", "b", "c", "d", "e"}
+	rs := record(t, parse(t, "** folder-mode=700 file-mode=600"), names, func(name string, a *disk.Access) {
+		if name != "/" {
+			a.Perm = 0o644
+		}
+	})
+	if got := rs.Apply(plain("later")).Perm; got != 0o600 {
+		t.Errorf("it gets %o from\n%s", got, rs.Text())
 	}
 }
 
@@ -182,7 +249,7 @@ func TestAnyChangesAreRecordedExactly(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add("raw/** mode=750 # why\n\"a b\" acl=u:1:r--,g::--- owner=3\n")
+	f.Add("raw/** mode=750 # why\n\"a b\" acl=u:1:r--,g::--- owner=3\n** mode=644 despite=640/none\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		rs, err := Parse([]byte(text))
 		if err != nil {
@@ -191,7 +258,7 @@ func FuzzParse(f *testing.F) {
 		for _, l := range rs.selected {
 			var back line
 			back.text = strings.Join(l.words(), " ")
-			if err := back.parse(); err != nil || back.selector != l.selector || back.rule != l.rule {
+			if err := back.parse(); err != nil || back.selector != l.selector || back.rule != l.rule || !slices.Equal(back.despite, l.despite) {
 				t.Fatalf("%q is written as %q (%v)", l.text, back.text, err)
 			}
 		}

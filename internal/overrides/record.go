@@ -28,6 +28,12 @@ type Observed struct {
 // entries is every file and folder of a copy in order of name, and is gone through several times.
 func (rs *Rules) Record(entries iter.Seq[Observed]) {
 	r := recording{rs, entries, map[treeField]bool{}}
+	for e := range entries {
+		if e.Capped {
+			defer r.liftCeilings(rs.snapshot())
+			break
+		}
+	}
 	for depth := 0; r.adoptTrees(depth); depth++ {
 	}
 	for e := range entries {
@@ -49,6 +55,7 @@ func (rs *Rules) Record(entries iter.Seq[Observed]) {
 			r.dropOtherKind(e)
 		}
 	}
+	r.joinLines()
 }
 
 // dropOtherKind removes what a line says of a file that a folder has replaced, or the reverse, once the operator has said otherwise.

@@ -84,6 +84,16 @@ func Changes(from, to disk.Access, folder bool) (r Rule) {
 	return r
 }
 
+// And returns the rule with another's values for the fields that it lacks.
+func (r Rule) And(other Rule) Rule {
+	for f := range Fields {
+		if !r[f].set {
+			r[f] = other[f]
+		}
+	}
+	return r
+}
+
 // Only returns the part of a rule whose fields keep accepts.
 func (r Rule) Only(keep func(Field) bool) Rule {
 	for f := range Fields {
@@ -158,7 +168,7 @@ type Entry struct {
 	Folder bool
 	// Base is the access that the entry has where no rule says otherwise.
 	Base disk.Access
-	// Capped means that Base came from its folder's default access list. A rule for a tree can then only narrow the mode and the lists.
+	// Capped means that Base came from its folder's default access list. A rule for a tree can then only narrow the mode and the lists; but see ceiling.go.
 	Capped bool
 }
 
@@ -169,7 +179,7 @@ func (rs *Rules) Apply(e Entry) disk.Access {
 	}
 	trees, _ := rs.inherited(e.Name)
 	a := trees.Over(e.Base, e.Folder)
-	if e.Capped {
+	if rs.caps(e) {
 		most := e.Base
 		most.Owner, most.Group, most.Perm = a.Owner, a.Group, most.Perm&(a.Perm|^fs.ModePerm)
 		a = most.Intersect(a)

@@ -28,7 +28,8 @@ type line struct {
 	comment string // what follows the settings
 	selector
 	rule    Rule
-	earlier *line // the line before with the same selector
+	despite []ceiling // that do not limit the rules for this tree
+	earlier *line     // the line before with the same selector
 }
 
 var keys = [Fields]string{FileMode: "file-mode", FileACL: "file-acl", Owner: "owner", Group: "group", FolderMode: "folder-mode", FolderACL: "folder-acl", DefaultACL: "default-acl"}
@@ -72,11 +73,7 @@ func Parse(contents []byte) (*Rules, error) {
 
 func (rs *Rules) add(l *line) {
 	if l.earlier = rs.selected[l.selector]; l.earlier != nil {
-		for f := range Fields {
-			if !l.rule[f].set {
-				l.rule[f] = l.earlier.rule[f]
-			}
-		}
+		l.rule, l.despite = l.rule.And(l.earlier.rule), append(l.despite, l.earlier.despite...)
 	} else if l.tree {
 		rs.trees++
 	}
@@ -98,6 +95,14 @@ func (l *line) parse() (err error) {
 	}
 	for setting := range strings.FieldsSeq(rest) {
 		key, text, _ := strings.Cut(setting, "=")
+		if key == ceilingKey && l.tree {
+			c, err := parseCeiling(text)
+			if err != nil {
+				return fmt.Errorf("%q: %w", setting, err)
+			}
+			l.despite = append(l.despite, c)
+			continue
+		}
 		fields := fieldsOf(key)
 		if fields == nil {
 			return fmt.Errorf("%q is not a setting such as mode=700, owner=NAME, group=NAME or acl=LIST; put a name that has spaces in double quotes", setting)
@@ -172,9 +177,17 @@ func (rs *Rules) set(s selector, f Field, v value) {
 	}
 	l := rs.selected[s]
 	v.list = strings.Clone(v.list)
-	l.rule[f], l.edited, rs.changed = v, true, true
+	if l.rule[f] = v; l.rule == (Rule{}) {
+		l.despite = nil
+	}
+	rs.edit(l)
+}
+
+// edit has a line written anew, in place of all the lines for its selector.
+func (rs *Rules) edit(l *line) {
+	l.edited, rs.changed = true, true
 	for old := l.earlier; old != nil; old = old.earlier {
-		old.rule, old.edited = Rule{}, true
+		old.rule, old.despite, old.edited = Rule{}, nil, true
 	}
 }
 
@@ -208,6 +221,9 @@ func (l *line) words() (words []string) {
 		default:
 			words = append(words, keys[f]+"="+disk.FormatACL(v.list, f == DefaultACL))
 		}
+	}
+	for _, c := range l.despite {
+		words = append(words, c.String())
 	}
 	if l.comment != "" {
 		words = append(words, l.comment)

@@ -67,7 +67,8 @@ func (c *standing) notice(how scrutiny) error {
 		for name, g := range c.grants.All() {
 			e := overrides.Observed{Entry: g.entry(name), Fit: g.unassumed().fit}
 			if a, stated := allowed.Get(name); stated {
-				e.Stated = overrides.Changes(c.rules.Apply(e.Entry), a, g.Folder)
+				// The second part keeps a rule that only the entry's ceiling has held back from opening it later.
+				e.Stated = overrides.Changes(c.rules.Apply(e.Entry), a, g.Folder).And(overrides.Changes(c.rules.Apply(e.Uncapped()), a, g.Folder))
 			}
 			if !g.Unknown && !yield(e) {
 				return
@@ -107,8 +108,7 @@ func (c *standing) observe(fsys disk.FS, how scrutiny, name string, g grant) (gr
 		} else if folder != g.Folder {
 			have = have.Succeeding(folder, g.Folder)
 		}
-		next, a := c.weigh(name, g, g.due(name, c.rules.Rules), have, nil, false)
-		g.Capped = next.Capped
+		_, a := c.weigh(name, g, g.due(name, c.rules.Rules), have, nil, false)
 		return g, a, nil
 	}
 	seen, recorded := have, !g.Unknown && g.Folder == folder
@@ -199,7 +199,6 @@ func (c *standing) weigh(name string, g grant, before, seen disk.Access, trusted
 	if allowed == was {
 		return g, nil
 	}
-	g.Capped = false
 	return g, &allowed
 }
 

@@ -1,6 +1,7 @@
 package nightly
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	. "mete/internal/fleettest"
 )
 
@@ -41,6 +43,37 @@ func TestWhatIsClosedAndSoonDeletedComesBackClosed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecursiveGrantUnderADefaultListHoldsInEveryVersion(t *testing.T) {
+	probe := t.TempDir()
+	handedDown, _ := disk.ParseACL("u::rwx,g::r-x,o::---", true)
+	listed := disk.Access{Perm: 0o755, Owner: os.Geteuid(), Group: os.Getegid(), DefaultACL: handedDown}
+	_ = disk.OS.SetAccess(probe, listed)
+	if got, _ := disk.OS.Access(probe); got.DefaultACL == "" {
+		t.Skip("the disk has no access lists")
+	}
+	Run(t, 1, func(f *Fleet) {
+		k := keeper{f, f.Peers[0], []string{"--every", "1s", "--settle", "0s"}}
+		f.Must(errors.Join(os.MkdirAll(k.Out, 0o755), disk.OS.SetAccess(k.Out, listed)))
+		for _, name := range []string{"db", "a", "b", "c"} {
+			k.put(name, "A", 0o644)
+		}
+		k.Agent(k.flags...).Await(switchedEvent)
+		k.again(func() { k.put("db", "B", 0o644) })
+		k.again(func() {
+			f.Must(os.Chmod(k.link(), 0o755))
+			for _, name := range []string{"db", "a", "b", "c"} {
+				f.Must(os.Chmod(filepath.Join(k.link(), name), k.modeOf(name)|0o004))
+			}
+		})
+		if k.again(func() { k.turnTo("A") }); k.shown() != "A" || k.modeOf("db")&0o004 == 0 {
+			f.Errorf("after a rollback, %q has mode %v, and the rules are %q", k.shown(), k.modeOf("db"), k.rules())
+		}
+		if k.again(func() { k.put("later", "C", 0o644) }); k.modeOf("later")&k.modeOf("a")&0o004 == 0 {
+			f.Errorf("a later file has mode %v, and the rules are %q", k.modeOf("later"), k.rules())
+		}
+	})
 }
 
 // sealOpenly seals some files that everybody may read, and returns the flags with which to copy them.
