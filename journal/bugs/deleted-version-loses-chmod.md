@@ -9,7 +9,7 @@
 **Fix.** The older version [is closed as soon as the rollback is seen](../rules-for-modes-and-rollbacks.md), and hands that on.
 
 **Second fix.** A `chmod` is now [recorded outside any version](../recorded-access.md), when the agent stops, switches or looks at every file.
-It outlasts the version and the name. What is both changed and deleted between two looks leaves no trace that any program could find.
+It outlasts the version and the name. What was both changed and deleted between two looks was [still lost](deleted-file-loses-its-chmod.md).
 
 A kill could also leave a read-only folder writable, since a folder must be writable to be moved. The file `granting` now announces such a move.
 

@@ -25,4 +25,4 @@ The receiver still asks the vault itself, and a liar can therefore open no folde
 (`TestAFolderThatIsClosedAfterSealingArrivesClosedAtAPeerThatReadsNothing`). A probe by every such peer was rejected, since followers
 that cannot reach the vault would wait for it on every night, whatever the server.
 
-**Left.** A peer whose vault is down goes by the seal, and so does one that has met only liars. An idle agent learns of a closing only at its next sync.
+**Left.** Files, and a vault that is down, were [mended later](given-seal-opens-closed-file.md). A peer that reads nothing and has met only liars goes by the seal. An idle agent learns of a closing only at its next sync.
