@@ -66,8 +66,8 @@ func (e Entry) Uncapped() Entry {
 	return e
 }
 
-// snapshot returns rules that are good only for Apply, and that later changes leave alone.
-func (rs *Rules) snapshot() *Rules {
+// Snapshot returns rules that are good only for Apply, and that later changes leave alone.
+func (rs *Rules) Snapshot() *Rules {
 	s := &Rules{selected: make(map[selector]*line, len(rs.selected)), trees: rs.trees}
 	for at, l := range rs.selected {
 		s.selected[at] = &line{rule: l.rule, despite: slices.Clip(l.despite)}

@@ -25,12 +25,12 @@ type Observed struct {
 }
 
 // Record changes the rules so that each entry gets what was stated of it, and otherwise keeps what it has.
-// entries is every file and folder of a copy in order of name, and is gone through several times.
+// entries is every file and folder of a copy in order of name, and is gone through several times. It must give the same each time.
 func (rs *Rules) Record(entries iter.Seq[Observed]) {
 	r := recording{rs, entries, map[treeField]bool{}}
 	for e := range entries {
 		if e.Capped {
-			defer r.liftCeilings(rs.snapshot())
+			defer r.liftCeilings(rs.Snapshot())
 			break
 		}
 	}

@@ -63,12 +63,13 @@ func (c *standing) notice(how scrutiny) error {
 			return err
 		}
 	}
+	before := c.rules.Snapshot()
 	c.rules.Record(func(yield func(overrides.Observed) bool) {
 		for name, g := range c.grants.All() {
 			e := overrides.Observed{Entry: g.entry(name), Fit: g.unassumed().fit}
 			if a, stated := allowed.Get(name); stated {
 				// The second part keeps a rule that only the entry's ceiling has held back from opening it later.
-				e.Stated = overrides.Changes(c.rules.Apply(e.Entry), a, g.Folder).And(overrides.Changes(c.rules.Apply(e.Uncapped()), a, g.Folder))
+				e.Stated = overrides.Changes(before.Apply(e.Entry), a, g.Folder).And(overrides.Changes(before.Apply(e.Uncapped()), a, g.Folder))
 			}
 			if !g.Unknown && !yield(e) {
 				return
