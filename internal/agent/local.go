@@ -42,13 +42,12 @@ func (s *versions) lastInUse() version {
 	return version{}
 }
 
-// tripTo returns the trip of the local files from the version in use. It returns nil if there is none to make.
+// tripTo returns the trip of the local files from one version to another. It returns nil if there is none to make.
 // That leaves out the files whose path the new release has, or uses for something else, and those in a folder that the new release has dropped.
-func (a *agent) tripTo(to version) (*carry.Trip, error) {
+func (a *agent) trip(from, to version) (*carry.Trip, error) {
 	if err := disk.UnlessFull(carry.NoteGlobs(a.versions.path(to), a.Local)); err != nil || a.Local == nil {
 		return nil, err
 	}
-	from := a.versions.lastInUse()
 	if from == (version{}) || from == to || gone(a.versions.path(from)) {
 		return nil, nil
 	}
@@ -80,7 +79,8 @@ func (a *agent) tripTo(to version) (*carry.Trip, error) {
 		}
 		return false
 	}
-	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken), Released: releasedIn(now.files), Skipped: skipped}, nil
+	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken),
+		Shown: a.versions.turnOf(to) > 0, Released: releasedIn(now.files), Skipped: skipped}, nil
 }
 
 func releasedIn(files []dataset.File) func(name string) bool {
@@ -90,7 +90,7 @@ func releasedIn(files []dataset.File) func(name string) bool {
 
 // carryLocal copies the local files into a version that is about to be prepared.
 func (a *agent) carryLocal(to version) error {
-	trip, err := a.tripTo(to)
+	trip, err := a.trip(a.versions.localSource(to), to)
 	if trip != nil {
 		err = trip.Begin()
 	}
@@ -102,21 +102,40 @@ func (a *agent) carryLocal(to version) error {
 // The caller calls switched once Current leads to the version.
 func (a *agent) catchUpLocal(to version) (switched func(), err error) {
 	var receipt carry.Receipt
-	if s := a.versions; s.hasBeenShown(to) && !carry.LastCameFrom(s.path(to), s.path(s.lastInUse())) {
-		err = disk.UnlessFull(carry.NoteGlobs(a.versions.path(to), a.Local))
-	} else if trip, failure := a.tripTo(to); trip == nil {
+	s, from := a.versions, version{}
+	if a.Local != nil {
+		from = s.localSource(to)
+	}
+	if s.turnOf(to) > 0 && !carry.LastCameFrom(s.path(to), s.path(from)) {
+		from = version{}
+	}
+	if trip, failure := a.trip(from, to); trip == nil {
 		err = failure
 	} else {
 		receipt, err = trip.CatchUp()
 	}
 	return func() {
-		if err := receipt.Save(); err != nil {
+		if err := receipt.Save(s.turnOf(from)); err != nil {
 			a.Log.Warn("could not note which local files were carried, so some may be set aside with their version", "err", err)
 		}
 	}, cannotCarry(err)
 }
 
-func (s *versions) hasBeenShown(v version) bool { return s.uses([]version{v})[v].Turn > 0 }
+// turnOf numbers a version's last turn in use. It is 0 if Current has never led there.
+func (s *versions) turnOf(v version) int { return s.uses([]version{v})[v].Turn }
+
+// localSource is the version whose local files go into another. That is the one in use, unless the other is a new folder for a release
+// that has been in use: a rollback returns to a release's own files. It is zero if there is none.
+func (s *versions) localSource(to version) version {
+	all, _ := s.list()
+	name, uses := s.labelOf(to).Release.Name, s.uses(all)
+	for _, v := range byLastUse(all, uses) {
+		if name != "" && uses[to].Turn == 0 && uses[v].Turn > 0 && s.labelOf(v).Release.Name == name && !gone(s.path(v)) {
+			return v
+		}
+	}
+	return s.lastInUse()
+}
 
 func cannotCarry(err error) error {
 	if err == nil {
@@ -149,7 +168,7 @@ func (a *agent) removeLocal(v version) {
 	if err != nil {
 		return
 	}
-	p := carry.Pruning{FS: disk.OS, Version: root, Names: names, Shown: a.versions.hasBeenShown(v), Released: releasedIn(release.files)}
+	p := carry.Pruning{FS: disk.OS, Version: root, Names: names, Turn: a.versions.turnOf(v), Released: releasedIn(release.files)}
 	if inUse := a.versions.lastInUse(); inUse != (version{}) {
 		p.InUse, _ = state.Locate(a.versions.path(inUse))
 	}

@@ -26,9 +26,32 @@ import (
 const (
 	// rescuedFolder, in a version's state folder, has those copies until the next job there.
 	rescuedFolder state.Name = "rescued"
-	// mostKeptOpen caps the files that are kept open, which are the largest. So does an eighth of the limit on open files.
+	// mostKeptOpen caps the files that are kept open, which are the largest. So does an eighth of the limit on open files, for all datasets together.
 	mostKeptOpen = 1 << 14
 )
+
+// keptOpen counts the files that the hooks of all the process's datasets keep open.
+var keptOpen allowance
+
+type allowance struct {
+	mu    sync.Mutex
+	taken int
+}
+
+// take grants at most half of what is left of the total, which leaves some for the next dataset's largest files.
+func (a *allowance) take(wanted, total int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	granted := min(wanted, max(total-a.taken, 0)/2)
+	a.taken += granted
+	return granted
+}
+
+func (a *allowance) giveBack(count int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.taken -= count
+}
 
 // openFiles are those of the version in which the hook is running.
 type openFiles struct {
@@ -47,7 +70,10 @@ func (h *hook) keepOpen(v version) (finish func()) {
 		return func() {}
 	}
 	files := map[entry]*os.File{}
-	for _, e := range largestFiles(outline, int(min(limit.Cur/8, mostKeptOpen))) {
+	allowed := int(min(limit.Cur/8, mostKeptOpen))
+	largest := largestFiles(outline, allowed)
+	largest = largest[:keptOpen.take(len(largest), allowed)]
+	for _, e := range largest {
 		if f, err := os.OpenFile(filepath.Join(root, e.name), syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
 			files[e] = f
 		}
@@ -63,6 +89,7 @@ func (h *hook) keepOpen(v version) (finish func()) {
 			f.Close()
 		}
 		h.open.in, h.open.files = version{}, nil
+		keptOpen.giveBack(len(largest))
 	}
 }
 

@@ -32,6 +32,8 @@ type Trip struct {
 	FS       disk.FS
 	From, To string // the versions, as state.Locate names them
 	Names    []string
+	// Shown says that To has been in use. Its copies may then be the last, so none is deleted.
+	Shown bool
 	// Released reports whether a folder is part of the release in To.
 	Released func(name string) bool
 	// Skipped is told of each file that this user may not read. It may be called from several goroutines.
@@ -61,6 +63,7 @@ func (t Trip) run(replace bool) (r record, err error) {
 		return r, err
 	}
 	defer disk.RemoveAll(t.FS, folder.Path(staging))
+	t.adoptEarlierCopies(folder, r)
 	outdated := slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return !t.needsCopy(r, name, replace) })
 	deleted := t.deleted(r)
 	if len(outdated)+len(deleted) == 0 && r.From == filepath.Base(t.From) {
@@ -119,7 +122,7 @@ func (t Trip) needsCopy(r record, name string, replace bool) bool {
 
 // deleted returns the files that were carried from From, and that the node has deleted there.
 func (t Trip) deleted(r record) (names []string) {
-	if !exists(t.FS, t.From) {
+	if t.Shown || !exists(t.FS, t.From) {
 		return nil
 	}
 	for name, f := range r.Files {

@@ -79,9 +79,9 @@ func (n node) switchAndPrune(prune []string) error {
 		if err != nil {
 			return err
 		}
-		return receipt.Save()
+		return receipt.Save(1)
 	}
-	Pruning{FS: n.FS, Version: older, Names: prune, InUse: newer, Shown: true, Released: unreleased}.Run()
+	Pruning{FS: n.FS, Version: older, Names: prune, InUse: newer, Turn: 1, Released: unreleased}.Run()
 	return nil
 }
 
@@ -139,23 +139,52 @@ func TestAPowerCutAtAnyCallOfASwitchLosesNoLocalFile(t *testing.T) {
 
 func TestACopyIsDeletedOnlyWhileItCannotBeTheLast(t *testing.T) {
 	for name, c := range map[string]struct {
-		shown     bool
+		turn      int
 		original  string
 		wantsKept int
 	}{
-		"a version that was never in use":        {false, "", 0},
-		"a rollback to one that has the file":    {true, "index", 0},
-		"a rollback to one that has other bytes": {true, "other", 1},
-		"a rollback to one that lacks it":        {true, "", 1},
+		"a version that was never in use":        {0, "", 0},
+		"a rollback to one that has the file":    {2, "index", 0},
+		"a rollback to one that has other bytes": {2, "other", 1},
+		"a rollback to one that lacks it":        {2, "", 1},
 	} {
 		n := newNode(t)
 		n.write(older+"/a.idx", "index")
 		n.must(n.trip().Begin())
 		n.write(older+"/a.idx", c.original)
-		Pruning{FS: n.FS, Version: newer, Names: n.list(newer), InUse: older, Shown: c.shown, Released: unreleased}.Run()
+		Pruning{FS: n.FS, Version: newer, Names: n.list(newer), InUse: older, Turn: c.turn, Released: unreleased}.Run()
 		if kept := n.list(newer); len(kept) != c.wantsKept {
 			t.Errorf("%s keeps %v", name, kept)
 		}
+	}
+}
+
+func TestAVersionThatReturnsToUseLosesNoFile(t *testing.T) {
+	n := newNode(t)
+	n.write(older+"/a.idx", "index")
+	n.write(older+"/b.idx", "notes")
+	n.must(errors.Join(n.trip().Begin(), n.switchAndPrune(nil)))
+	n.write(older+"/b.idx", "") // to free room, while the newer version is in use
+	again := n.trip()
+	again.Shown = true
+	if _, err := again.CatchUp(); err != nil || len(n.list(newer)) != 2 {
+		t.Errorf("a second switch leaves %v: %v", n.list(newer), err)
+	}
+	Pruning{FS: n.FS, Version: older, Names: n.list(older), Turn: 3, Released: unreleased}.Run()
+	if len(n.list(older)) != 1 {
+		t.Error("a file was deleted by the receipt of its version's earlier turn")
+	}
+}
+
+func TestTheCopiesOfReleaseE4c7020eAreCaughtUp(t *testing.T) {
+	n := newNode(t)
+	note := state.At(n.FS, newer).Path(startNote)
+	for path, text := range map[string]string{older + "/a.idx": "later", newer + "/a.idx": "first", older + "/b.idx": "later", newer + "/b.idx": "built", note: "-"} {
+		n.write(path, text)
+	}
+	n.must(errors.Join(n.SetTime(note, 2e9), n.SetTime(newer+"/b.idx", 3e9), n.switchAndPrune(nil)))
+	if got := n.contents(newer); got["/a.idx"] != "later" || got["/b.idx"] != "built" {
+		t.Errorf("the new version has %v", got)
 	}
 }
 

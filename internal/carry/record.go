@@ -14,8 +14,11 @@ import (
 
 var (
 	recordNote = state.Gob[record]("note-local-copies")
-	passedNote = state.Gob[map[string]file]("note-local-passed")
+	passedNote = state.Gob[passing]("note-local-passed")
 )
+
+// startNote is all that release e4c7020e kept. It was written just before the copies were made.
+const startNote state.Name = "note-carried"
 
 // A record lists the copies that were put in a version, by name.
 type record struct {
@@ -101,6 +104,18 @@ func readRecord(folder state.Folder) (record, error) {
 	return r, err
 }
 
+// adoptEarlierCopies adds to an empty record the copies that release e4c7020e has made. Those that were written later have a later time.
+func (t Trip) adoptEarlierCopies(folder state.Folder, r record) {
+	began, err := folder.FS.Stat(folder.Path(startNote))
+	for i := 0; i < len(t.Names) && err == nil && r.From == ""; i++ {
+		if info, err := t.FS.Stat(t.To + t.Names[i]); err == nil && info.Modified <= began.Modified {
+			if sum, err := sumOf(t.FS, t.To+t.Names[i]); err == nil {
+				r.Files[t.Names[i]] = file{From: filepath.Base(t.From), Sum: sum, Copy: stampOf(info)}
+			}
+		}
+	}
+}
+
 // LastCameFrom reports whether the last trip to a version came from another.
 func LastCameFrom(to, from string) bool {
 	r, _ := recordNote.Read(to)
@@ -113,10 +128,16 @@ type Receipt struct {
 	files map[string]file
 }
 
-// Save lets those files be deleted with their version. If it fails, some of them are set aside instead.
-func (r Receipt) Save() error {
+// A passing is a Receipt on the disk. It holds only until its version comes into use again, since the later one may then go first.
+type passing struct {
+	Turn  int
+	Files map[string]file
+}
+
+// Save lets those files be deleted with their version, whose last turn in use has this number. If it fails, some of them are set aside instead.
+func (r Receipt) Save(turn int) error {
 	if len(r.files) == 0 {
 		return nil
 	}
-	return passedNote.WriteIn(r.from, r.files)
+	return passedNote.WriteIn(r.from, passing{turn, r.files})
 }

@@ -15,8 +15,9 @@ type Pruning struct {
 	Names   []string
 	// InUse is the version in use, or "".
 	InUse string
-	// Shown says that Version has been in use. Its copies may then be the last, since their originals may have gone with their version.
-	Shown bool
+	// Turn numbers Version's last turn in use, and is 0 if it has had none.
+	// The copies in a version that has been in use may be the last, since their originals may have gone with their version.
+	Turn int
 	// Released reports whether a folder is part of the release in Version.
 	Released func(name string) bool
 }
@@ -29,9 +30,9 @@ func (p Pruning) Run() {
 	copies, _ := readRecord(folder)
 	for _, name := range p.Names {
 		path := p.Version + name
-		given, wasGiven := passed[name]
+		given, wasGiven := passed.Files[name]
 		got, wasGot := copies.Files[name]
-		if wasGiven && given.holds(p.FS, path) || wasGot && !p.Shown && got.holds(p.FS, path) || p.isInUse(name) {
+		if wasGiven && passed.Turn == p.Turn && given.holds(p.FS, path) || wasGot && p.Turn == 0 && got.holds(p.FS, path) || p.isInUse(name) {
 			remove(folder.FS, p.Version, name, p.Released)
 		}
 	}

@@ -70,3 +70,23 @@ func TestACanaryThatHasGoneBackCarriesItsLocalFilesAgain(t *testing.T) {
 		}
 	})
 }
+
+// The hook would run again under the job, so the release gets a new folder.
+func TestARollbackToAHeldReleaseShowsThatReleasesLocalFiles(t *testing.T) {
+	runReleases(t, 1, []string{"--local", "*.idx", "--hook", `touch "$1/hooked"`}, func(r releaser) {
+		p := r.Peers[0]
+		hooked := func() bool { _, err := os.Stat(filepath.Join(p.Out, "current/hooked")); return err == nil }
+		Until(hooked)
+		r.WriteFile("out/p0/current/db.idx", []byte("of A"))
+		defer r.keeper(p).hold()()
+		r.publish("B", "B")
+		r.reach("B", p)
+		Until(hooked)
+		r.WriteFile("out/p0/current/db.idx", []byte("of B"))
+		r.point("A")
+		Until(func() bool { return r.keeper(p).shown() == "A" })
+		if text, _ := os.ReadFile(filepath.Join(p.Out, "current/db.idx")); string(text) != "of A" {
+			r.Errorf("the index is %q", text)
+		}
+	})
+}
