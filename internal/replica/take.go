@@ -39,6 +39,7 @@ func (h *importer) importFile(ctx context.Context, fsys disk.FS, file int) error
 		own, _, _ := present(b.store.Path(file))
 		b.target = own.ID
 	}
+	t.preferUntouched()
 	if err := t.takeUnread(); err != nil {
 		return err
 	}
@@ -69,6 +70,16 @@ type taking struct {
 	staged  disk.Info // how the adopted file stands on the stage
 	patched bool      // some of the file's bytes have come from another candidate; under mu
 	recut   int64     // the bytes that have a root that no fact had; under mu
+}
+
+// preferUntouched puts first a copy of the very file that nobody has written to, if the newest may have been. Only such a copy hands on its digest.
+func (t *taking) preferUntouched() {
+	if len(t.candidates) < 2 || !t.isListed(t.candidates[0]) {
+		return
+	}
+	if at := slices.IndexFunc(t.candidates, func(c *candidate) bool { return t.isListed(c) && !t.seemsTouched(c) }); at > 0 {
+		t.candidates[0], t.candidates[at] = t.candidates[at], t.candidates[0]
+	}
 }
 
 // takeUnread takes the extents of a published file whose roots the facts have. It reads nothing, since a node checks each piece on record before it uses it.

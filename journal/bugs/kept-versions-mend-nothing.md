@@ -11,3 +11,6 @@
 **Cost.** The time has not been measured.
 
 **Test.** `TestScripts/agent`. The case that showed the bug now passes.
+
+**It came back** when a mend under the crash rule began to need a digest, since a file that has been written to hands on none. The import now starts from a kept copy of the same version that is untouched.
+The test is `TestAFileThatWasWrittenToIsTakenFromAKeptVersion`.

@@ -235,3 +235,24 @@ func TestFilesThatANewPieceSizePutsInPacksCountAsReused(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatWasWrittenToIsTakenFromAKeptVersion(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Put("large", Chunks(60, "large"))
+		for night := range 3 {
+			if night == 2 {
+				f.Must(os.WriteFile(filepath.Join(p.Out, "current/large"), Chunks(60, "a stray write"), 0))
+				f.Vault.TakeBill()
+			}
+			f.Vault.Put("notes", fmt.Append(nil, night))
+			if night == 0 {
+				p.Agent("--every", "2s", "--settle", "0s", "--hard-links=false")
+			}
+			p.AwaitCount(switchedEvent, night+1)
+		}
+		if read := f.Vault.TakeBill().ByFile["large"]; read > 0 {
+			f.Errorf("%d chunks were bought again", read)
+		}
+	})
+}
