@@ -33,8 +33,9 @@ func TestWhatIsClosedAndSoonDeletedComesBackClosed(t *testing.T) {
 				k.again(func() { k.Vault.Put("in/f", []byte("1")) })
 				version, err := filepath.EvalSymlinks(k.link())
 				k.Must(err)
+				time.Sleep(10 * time.Second) // of the virtual clock, so that the look which follows a switch is over
 				k.Must(os.Chmod(filepath.Join(version, c.closed), c.mode))
-				time.Sleep(10 * time.Second) // of the virtual clock, and less than the pause between two looks at every file
+				time.Sleep(10 * time.Second) // which is less than the pause between two looks at every file
 				k.Must(os.RemoveAll(filepath.Join(version, c.deleted)))
 				k.again(func() { k.Vault.Put("in/f", []byte("2")) })
 				if got := k.modeOf(c.closed); got.Perm() != c.mode {
