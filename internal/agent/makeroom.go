@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/disk"
 	"mete/internal/replica"
+	"mete/internal/runner"
 	"mete/internal/state"
 )
 
@@ -55,7 +55,6 @@ func (t *target) openShelf(job shelfState) {
 
 // leaveRoom ends an attempt's claim, and offers its unfinished copy to the syncs that still run.
 func (t *target) leaveRoom() {
-	t.Room.closedFiles(t.agent)
 	t.Room.release(t.agent)
 	if t.shortage != nil {
 		t.openShelf(jobJammed)
@@ -74,14 +73,34 @@ func (a *agent) fromShelf(take func(owner *target, job shelfState) bool) bool {
 // A shortage describes some work that has found the disk full.
 type shortage struct {
 	began time.Time
-	// need is about what the work has yet to write, or zero if that is not known.
-	need disk.Space
+	// The work has yet to write between least and most. Each is zero if it is not known.
+	least, most disk.Space
 	// dropSpares removes some of what earlier jobs left unfinished beside the work's own copy. It may be nil.
 	dropSpares func() bool
 
 	failed time.Time
-	held   []kept // the versions that would have gone, but for a hold
+	passed map[*agent]bool // the sharers whose shelves stayed closed
+	held   []kept          // the versions that would have gone, but for a hold
 }
+
+// measureShortage describes a try that has failed on a full disk.
+func (t *target) measureShortage(f runner.Failure) *shortage {
+	s, out := &shortage{began: t.began, dropSpares: f.DropSpares}, t.versions.path(t.working)
+	if t.working == (version{}) || !gone(out) {
+		return s
+	}
+	if s.least = replica.Unbegun(out, t.job, t.policy.Holes, nil); !t.inherited { // it may yet share any of the files in use
+		s.least = s.least.Less(disk.Measure(t.versions.path(t.versions.current()), fullSize))
+	}
+	if c := t.Room.tenant(t.agent).claim; c.made() {
+		records := disk.Space{Bytes: 1<<20 + c.total.Bytes/256 + c.total.Inodes<<10, Inodes: 64}
+		s.most = c.total.Less(disk.Measure(state.StagePath(out), disk.Allocated)).Plus(records)
+	}
+	return s
+}
+
+// fullSize is an entry's length in whole blocks, or its room if that is more.
+func fullSize(info fs.FileInfo) int64 { return max(info.Size()+disk.Block-1, disk.Allocated(info)) }
 
 // A kept version is one that some dataset may lose for room.
 type kept struct {
@@ -94,67 +113,77 @@ type kept struct {
 // makeRoom frees one thing, and reports whether the work should be tried again.
 func (a *agent) makeRoom(ctx context.Context, s *shortage) bool {
 	defer func() { s.failed = time.Now() }()
-	sharers := append([]*agent{a}, slices.Collect(maps.Keys(a.Room.neighbours(a)))...)
-	if a.dropAllTwins() || a.awaitComingRoom(ctx, sharers) {
+	came, sharers := time.Now(), a.Room.sharers(a)
+	if a.dropAllTwins() {
 		return true
+	}
+	a.Room.evictStalled(a)
+	a.awaitShelves(ctx, sharers)
+	s.passed = map[*agent]bool{}
+	for _, other := range sharers {
+		s.passed[other] = a.Room.tenant(other).busy
 	}
 	turn, _ := a.Room.freeing.LoadOrStore(a.Room.tenant(a).device, new(sync.Mutex))
 	turn.(*sync.Mutex).Lock()
 	defer turn.(*sync.Mutex).Unlock()
 	if ctx.Err() != nil {
 		return false
-	} else if a.Room.freedSince(sharers, s.began, time.Now().Add(-longestGathering)) { // perhaps after the write had failed
+	} else if a.Room.closeDeleted(a) || a.Room.freedSince(sharers, s.began, came.Add(-longestGathering)) { // perhaps after the write had failed
 		return true
 	}
-	fromAny := func(take func(*target, shelfState) bool) bool {
-		return slices.ContainsFunc(sharers, func(from *agent) bool {
-			took := from.fromShelf(take)
-			if took {
-				a.Room.gaveUp(from, "")
-			}
-			return took
-		})
-	}
-	return fromAny(func(from *target, job shelfState) bool {
+	defer a.Room.closeDeleted(a)
+	return fromAny(sharers, func(from *target, job shelfState) bool { // blocks that were only reserved
 		return from.eachUnfinished(from.agent != a && job >= jobStopped, replica.Unreserve)
-	}) || fromAny(func(from *target, _ shelfState) bool {
+	}) || fromAny(sharers, func(from *target, _ shelfState) bool { // what --keep does not keep
 		defer from.offerKept()
 		return from.prune(ctx, from.inherited)
-	}) || s.dropSpares != nil && s.dropSpares() || fromAny(func(from *target, _ shelfState) bool {
-		return from.eachUnfinished(false, func(out string) bool { return replica.Shed(out, s.need.Bytes) })
-	}) || a.dropOldest(ctx, s, sharers) || s.need != (disk.Space{}) && s.held == nil && fromAny(func(from *target, job shelfState) bool {
-		out, free := from.versions.path(from.working), a.versions.free()
-		return from.agent != a && job == jobJammed && s.need.Fits(free.Plus(disk.Measure(state.StagePath(out), disk.Allocated))) && replica.Shed(out, s.need.Less(free).Bytes)
+	}) || s.dropSpares != nil && s.dropSpares() || fromAny(sharers, func(from *target, _ shelfState) bool { // withdrawn releases
+		return from.eachUnfinished(false, func(out string) bool { return replica.Shed(out, 0) })
+	}) || a.dropOldest(ctx, s, sharers) || s.held == nil && a.breakJam(s, sharers)
+}
+
+// fromAny calls take for each open shelf, until that frees something.
+func fromAny(agents []*agent, take func(*target, shelfState) bool) bool {
+	return slices.ContainsFunc(agents, func(from *agent) bool {
+		took := from.fromShelf(take)
+		if took {
+			from.Room.gaveUp(from, "")
+		}
+		return took
 	})
 }
 
-// awaitComingRoom waits for the sharers that are switching, and for the room of files that are deleted but open. It reports whether any has come.
-func (a *agent) awaitComingRoom(ctx context.Context, sharers []*agent) bool {
-	began, more := time.Now(), a.versions.free().Plus(disk.Space{Bytes: 1 << 20, Inodes: 100})
-	until := began
-	for _, other := range sharers {
-		if freed := a.Room.tenant(other).freed; freed.After(until) {
-			until = freed
-		}
+// isJammed reports whether an agent's sync has stopped for lack of room, or waits for more than is free.
+func (a *agent) isJammed(job shelfState, free disk.Space) bool {
+	c := a.Room.tenant(a).claim
+	return job == jobJammed || job == jobStopped && c.turn == waitsForTurn && !c.need.Fits(free)
+}
+
+// breakJam takes saved files from a sync that cannot finish, if that is sure to let this one finish. So two syncs never take from each other in turn.
+func (a *agent) breakJam(s *shortage, sharers []*agent) bool {
+	free := a.versions.free()
+	return !s.most.Fits(free) && fromAny(sharers[1:], func(from *target, job shelfState) bool {
+		out := from.versions.path(from.working)
+		return from.isJammed(job, free) && gone(out) && s.most.Fits(free.Plus(disk.Measure(state.StagePath(out), disk.Allocated))) && replica.Shed(out, s.most.Less(free).Bytes)
+	})
+}
+
+// awaitShelves gives the sharers that are switching or stopping some time to open their shelves.
+func (a *agent) awaitShelves(ctx context.Context, sharers []*agent) {
+	ctx, cancel := context.WithTimeout(ctx, longestGathering)
+	defer cancel()
+	closed := func(other *agent) bool {
+		t := a.Room.tenant(other)
+		return t.busy || other != a && t.claim.turn == owesAWait
 	}
-	busy := func(other *agent) bool { return a.Room.tenant(other).busy }
-	for time.Now().Before(until) || time.Since(began) < longestGathering && slices.ContainsFunc(sharers, busy) {
-		if backoff.Sleep(ctx, roomPoll/4) != nil {
-			break
-		} else if !a.versions.free().Fits(more) {
-			return true
-		}
+	for slices.ContainsFunc(sharers, closed) && backoff.Sleep(ctx, roomPoll/4) == nil {
 	}
-	return false
 }
 
 // freedSince reports whether any of some agents has given back room after all of some times.
 func (r *Room) freedSince(agents []*agent, times ...time.Time) bool {
 	since := slices.MaxFunc(times, time.Time.Compare)
-	return slices.ContainsFunc(agents, func(a *agent) bool {
-		freed := r.tenant(a).freed
-		return freed.After(since) && !freed.After(time.Now())
-	})
+	return slices.ContainsFunc(agents, func(a *agent) bool { return r.tenant(a).freed.After(since) })
 }
 
 // eachUnfinished calls free for each version that has no folder yet, until that reports success. It leaves out the working version unless asked.
@@ -177,7 +206,7 @@ func (a *agent) dropOldest(ctx context.Context, s *shortage, sharers []*agent) b
 			return true
 		})
 	}
-	if !a.couldFit(s.need, all, sharers) {
+	if !a.couldFit(s.least, all, sharers) {
 		return false
 	}
 	slices.SortStableFunc(all, func(x, y kept) int {
@@ -222,31 +251,30 @@ func (t *target) mayLose(ctx context.Context) (list []kept) {
 // couldFit reports false if a need would not be met even without some versions and the sharers' unfinished copies, so that they would go for nothing.
 // It errs towards true: a file counts in full under each of its names, and a version's records count too.
 func (a *agent) couldFit(need disk.Space, losable []kept, sharers []*agent) bool {
+	room := a.versions.free()
 	var roots []string
 	for _, k := range losable {
 		roots = append(roots, k.versions.path(k.version), state.Dir(k.versions.path(k.version)))
 	}
 	for _, other := range sharers[1:] {
 		other.fromShelf(func(owner *target, job shelfState) bool {
-			if job == jobJammed {
+			if owner.isJammed(job, room) {
 				roots = append(roots, state.StagePath(owner.versions.path(owner.working)))
 			}
 			return true
 		})
 	}
-	room := a.versions.free()
 	for i := 0; i < len(roots) && !need.Fits(room); i++ {
-		room = room.Plus(disk.Measure(roots[i], func(info fs.FileInfo) int64 { return max(info.Size(), disk.Allocated(info)) }))
+		room = room.Plus(disk.Measure(roots[i], fullSize))
 	}
 	return need.Fits(room)
 }
 
 // awaitRelief reports whether anything happened, before ctx ended, that may let makeRoom succeed where it has failed.
 func (a *agent) awaitRelief(ctx context.Context, s *shortage) bool {
-	before := a.Room.neighbours(a)
 	for backoff.Sleep(ctx, min(a.Every, checkWhileServing)) == nil {
-		for other, was := range before {
-			if is := a.Room.tenant(other); is.retires != was.retires || was.busy && !is.busy || a.Room.freedSince([]*agent{other}, s.failed) {
+		for other, is := range a.Room.neighbours(a) {
+			if is.done.After(s.failed) && !is.busy || is.freed.After(s.failed) || s.passed[other] && !is.busy {
 				return true
 			}
 		}

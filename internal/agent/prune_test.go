@@ -135,7 +135,6 @@ func TestWhoGetsTheRoomOfADisk(t *testing.T) {
 			"an earlier release cannot fit":        {needs(7, 2, waitsForTurn), needs(20, 1, waitsForTurn), true, false},
 			"it cannot fit, and another can":       {needs(20, 1, waitsForTurn), needs(7, 2, waitsForTurn), false, false},
 			"it may not fit, and nobody else asks": {needs(20, 1, waitsForTurn), tenant{}, true, false},
-			"pruned files are still open":          {needs(20, 1, waitsForTurn), tenant{freed: time.Now().Add(time.Hour)}, false, false},
 			"the other is switching":               {needs(20, 1, waitsForTurn), tenant{busy: true}, false, false},
 			"the other is on another disk":         {needs(7, 2, waitsForTurn), tenant{device: 1, claim: needs(7, 1, hasTurn).claim}, true, false},
 			"the other has stalled":                {needs(7, 2, waitsForTurn), stalled, true, true},

@@ -22,7 +22,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/event"
-	"mete/internal/recipe/exchange"
+	"mete/internal/node"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -49,11 +49,13 @@ type tenant struct {
 	claim   claim      // zero unless a sync of its needs room
 	// busy says that its job is inheriting or switching, so that no other may take from its shelf.
 	busy bool
-	// base is the path of the version whose files its job may have open until retires, to make deltas.
-	base    string
-	retires time.Time
-	// freed is when the room of the last thing that it gave up came back, or will.
-	freed time.Time
+	// node is its running one, if any. That may have the files of the version at base open, to make deltas, and so holds their room if baseDeleted.
+	node        *node.Node
+	base        string
+	baseDeleted bool
+
+	done  time.Time // when its last copy was published
+	freed time.Time // when it last gave back room
 }
 
 // A claim is the room that one sync needs.
@@ -73,13 +75,13 @@ const (
 	waitsForTurn claimTurn = iota
 	hasTurn
 	lostTurn  // it runs, but had stalled, and another sync has been given its room
-	owesAWait // it has saved something since, so it must stop and wait
+	owesAWait // it must stop and wait, as it has saved something since, or another lacks what it has reserved
 )
 
 // stallsAfter is how long a sync that saves nothing keeps the room that it has yet to take.
 const stallsAfter = 30 * time.Second
 
-func (c claim) made() bool { return c.need != disk.Space{} }
+func (c claim) made() bool { return c.out != "" }
 
 func (c claim) before(other claim) bool {
 	return cmp.Or(cmp.Compare(c.published, other.published), cmp.Compare(c.dataset, other.dataset), cmp.Compare(c.out, other.out)) < 0
@@ -91,16 +93,24 @@ func (c claim) remaining() disk.Space {
 	return left.Less(left.Less(c.need))
 }
 
-// update changes what the Room knows of an agent.
-func (r *Room) update(a *agent, change func(*tenant)) {
+func (r *Room) enter(a *agent) {
+	device := a.versions.device()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.tenants == nil {
 		r.tenants = map[*agent]tenant{}
 	}
-	t := r.tenants[a]
-	change(&t)
-	r.tenants[a] = t
+	r.tenants[a] = tenant{device: device}
+}
+
+// update changes what the Room knows of an agent, unless that has left.
+func (r *Room) update(a *agent, change func(*tenant)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t, present := r.tenants[a]; present {
+		change(&t)
+		r.tenants[a] = t
+	}
 }
 
 func (r *Room) tenant(a *agent) tenant {
@@ -142,29 +152,67 @@ func (r *Room) checkTurn(a *agent) error {
 	return nil
 }
 
+// evictStalled has each sync on a's disk stop if it has stalled, so that the blocks which it has only reserved can be freed.
+func (r *Room) evictStalled(a *agent) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for neighbour, other := range r.neighboursLocked(a) {
+		if other.claim.turn == lostTurn || other.hasStalled() {
+			other.claim.turn = owesAWait
+			r.tenants[neighbour] = other
+		}
+	}
+}
+
+func (t tenant) hasStalled() bool {
+	return t.claim.turn == hasTurn && !t.busy && time.Since(t.claim.moved) >= stallsAfter
+}
+
 // done notes that an agent's copy is published, and so needs no more room.
 func (r *Room) done(a *agent) {
-	r.update(a, func(t *tenant) { t.claim, t.retires = claim{}, time.Now().Add(exchange.RetiredFor+time.Second) })
+	r.update(a, func(t *tenant) { t.claim, t.done = claim{}, time.Now() })
 }
 
-// closedFiles notes that an agent's node has stopped, so that the room of all that was deleted is back.
-func (r *Room) closedFiles(a *agent) {
-	r.update(a, func(t *tenant) {
-		if t.base = ""; t.freed.After(time.Now()) {
-			t.freed = time.Now()
-		}
-	})
+// start is the runner.Start of an attempt. It tells the Room of each node.
+func (t *target) start(cfg node.Config) (*node.Node, func(), error) {
+	n, stopped, err := t.Start(cfg)
+	if err != nil {
+		return n, stopped, err
+	}
+	t.Room.update(t.agent, func(self *tenant) { self.node, self.base = n, cfg.Base })
+	return n, func() {
+		t.Room.update(t.agent, func(self *tenant) { self.node, self.base, self.baseDeleted = nil, "", false })
+		stopped()
+	}, nil
 }
 
-// gaveUp notes that an agent has given up the room of something at a path.
+// gaveUp notes that an agent has given up the room of something, which may be the version at a path.
 func (r *Room) gaveUp(a *agent, path string) {
 	r.update(a, func(t *tenant) {
-		if now := time.Now(); path == t.base && t.retires.After(now) {
-			t.freed = t.retires
-		} else if now.After(t.freed) {
-			t.freed = now
-		}
+		t.freed, t.baseDeleted = time.Now(), t.baseDeleted || t.node != nil && path == t.base
 	})
+}
+
+// closeDeleted has the nodes on a's disk close the deleted files that they may have open, and reports whether any had to.
+func (r *Room) closeDeleted(a *agent) (closed bool) {
+	for _, sharer := range r.sharers(a) {
+		var n *node.Node
+		r.update(sharer, func(t *tenant) {
+			if t.baseDeleted {
+				n, t.baseDeleted = t.node, false
+			}
+		})
+		if n != nil {
+			n.CloseBases()
+			closed = true
+		}
+	}
+	return closed
+}
+
+// sharers returns all the agents on a's disk, with a first.
+func (r *Room) sharers(a *agent) []*agent {
+	return slices.AppendSeq([]*agent{a}, maps.Keys(r.neighbours(a)))
 }
 
 // siblings returns the links to the versions in use of all the other agents, on any disk.
@@ -214,13 +262,13 @@ func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 		c, otherFits := other.claim, other.claim.need.Fits(free)
 		switch {
 		case !c.made():
-			if other.busy || time.Now().Before(other.freed) { // room is on its way
+			if other.busy { // it may be about to prune
 				ahead = append(ahead, other.dataset)
 			}
-		case c.turn == hasTurn && (other.busy || time.Since(c.moved) < stallsAfter):
-			running = append(running, c)
-		case c.turn == hasTurn:
+		case other.hasStalled():
 			stalled = append(stalled, neighbour)
+		case c.turn == hasTurn:
+			running = append(running, c)
 		case c.turn == waitsForTurn && (otherFits && !fits || fits == otherFits && c.before(self.claim)):
 			all, ahead = all.Plus(c.need), append(ahead, c.dataset)
 		}
@@ -230,7 +278,8 @@ func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 	}
 	for i := 0; i < len(running) && !all.Fits(free); i++ {
 		left := running[i].remaining()
-		if all = all.Less(running[i].need.Less(left)); left != (disk.Space{}) {
+		pledged := disk.Space{Bytes: store.HeldRoom(running[i].out)}
+		if all = all.Less(running[i].need.Less(left.Less(pledged))); left != (disk.Space{}) {
 			ahead = append(ahead, running[i].dataset)
 		}
 	}
@@ -257,13 +306,12 @@ const (
 	longestGathering = 10 * time.Second
 )
 
-// awaitRoom returns when the working version may take its room, or ctx has ended. model is the version that it may share files with,
-// and base is the path of the one that it makes deltas against.
-func (t *target) awaitRoom(ctx context.Context, model version, base string) error {
+// awaitRoom returns when the working version may take its room, or ctx has ended. model is the version that it may share files with.
+func (t *target) awaitRoom(ctx context.Context, model version) error {
 	total := store.RoomFor(t.job.Files, t.policy.Holes, func(int) bool { return true })
 	name, device := cmp.Or(t.host.Name(), t.versions.dir), t.versions.device()
 	t.Room.update(t.agent, func(self *tenant) {
-		self.dataset, self.device, self.size, self.base = name, device, total, base
+		self.dataset, self.device, self.size = name, device, total
 	})
 	if t.Room.Agents < 2 || !gone(t.versions.path(t.working)) {
 		t.Room.release(t.agent)
@@ -277,7 +325,8 @@ func (t *target) awaitRoom(ctx context.Context, model version, base string) erro
 			return !had || !last.Files[at].Same(t.job.Files[file])
 		})
 	}
-	c.need = c.remaining()
+	bound := c
+	c.need = bound.remaining()
 	var goesOn bool // room has been made for it, which no other sync may take
 	t.Room.update(t.agent, func(self *tenant) {
 		if goesOn = self.claim.turn == hasTurn && self.claim.out == c.out; goesOn {
@@ -285,7 +334,7 @@ func (t *target) awaitRoom(ctx context.Context, model version, base string) erro
 		}
 		self.claim = c
 	})
-	if goesOn || !c.made() {
+	if goesOn {
 		return nil
 	}
 	t.openShelf(jobStopped)
@@ -296,10 +345,8 @@ func (t *target) awaitRoom(ctx context.Context, model version, base string) erro
 	}
 	for said := false; ; said = true {
 		began := time.Now()
-		ahead := t.Room.grant(t.agent, t.versions.free())
-		if ahead == nil {
-			return nil
-		} else if !said && t.dropNeighboursTwins() && t.Room.grant(t.agent, t.versions.free()) == nil {
+		ahead := t.askTurn(bound)
+		if ahead == nil || !said && t.dropNeighboursTwins() && t.askTurn(bound) == nil {
 			return nil
 		} else if !said {
 			why := fmt.Sprintf("this sync needs up to %s and %d inodes, and the disk has no room for that until these datasets are done: %s",
@@ -311,6 +358,17 @@ func (t *target) awaitRoom(ctx context.Context, model version, base string) erro
 			return err
 		}
 	}
+}
+
+// askTurn measures the sync's need anew, since another may have taken the blocks that it had reserved, and calls grant.
+func (t *target) askTurn(bound claim) (ahead []string) {
+	if !t.Room.tenant(t.agent).claim.need.Fits(t.versions.free()) {
+		t.Room.closeDeleted(t.agent)
+	}
+	free := t.versions.free() // first, so that no block counts as both free and reserved
+	need := bound.remaining()
+	t.Room.update(t.agent, func(self *tenant) { self.claim.need = need })
+	return t.Room.grant(t.agent, free)
 }
 
 // gatherClaims has the other agents on a tight disk look at their vaults, and waits until each has made its claim or needs none.

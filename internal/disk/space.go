@@ -43,6 +43,20 @@ func FreeSpace(path string) (free, size Space) {
 	return free, size
 }
 
+// FreeSpaceIn is the free room on any FS. One that is not the real disk has no limit, unless it has a method FreeBytes.
+func FreeSpaceIn(fsys FS, path string) Space {
+	free := Space{unlimited, unlimited}
+	switch fsys := fsys.(type) {
+	case osFS:
+		free, _ = FreeSpace(path)
+	case interface{ FreeBytes() (int64, bool) }:
+		if bytes, limited := fsys.FreeBytes(); limited {
+			free.Bytes = bytes
+		}
+	}
+	return free
+}
+
 // Allocated is the room of an entry's blocks.
 func Allocated(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 }
 

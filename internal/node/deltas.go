@@ -6,8 +6,6 @@ import (
 
 	"mete/internal/state"
 
-	"golang.org/x/sys/unix"
-
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/digest"
@@ -24,12 +22,9 @@ import (
 const leastRoom, mostRoom = 16 << 20, 256 << 20
 
 func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
-	folder, room := state.Dir(cfg.Out), int64(leastRoom)
-	var disk unix.Statfs_t
-	if unix.Statfs(folder, &disk) == nil { // the copy comes first
-		spare := int64(disk.Bavail)*int64(disk.Bsize) - cfg.Job.Layout.Bytes()
-		room = min(max(spare/4, leastRoom), mostRoom)
-	}
+	folder := state.Dir(cfg.Out)
+	free, _ := disk.FreeSpace(folder)
+	room := min(max((free.Bytes-cfg.Job.Layout.Bytes())/4, leastRoom), mostRoom) // the copy comes first
 	previous := depot.ShareableFiles(cfg.Base, cfg.Job)
 	drafter, _ := cfg.Earlier.(*draft.Drafter)
 	// ownBase reports whether a piece's deltas are against the last version of its own file.
@@ -83,6 +78,9 @@ func baseOpener(base string, j *job.Job, shareable depot.Previous, drafter *draf
 		return f, size, err
 	}
 }
+
+// CloseBases closes the files of the previous copy, which a node keeps open for a while after it is done.
+func (n *Node) CloseBases() { n.exchange.CloseBases() }
 
 func (n *Node) encode(l *mesh.Link, piece int, check wire.Check) *io.SectionReader {
 	return n.exchange.Encode(step.LinkID(l.ID), piece, check)

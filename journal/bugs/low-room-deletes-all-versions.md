@@ -8,4 +8,4 @@
 
 **Fix.** The rule of a tenth is gone. Where a sync lacks room, one version is deleted in full, and the sync is tried again. See [room.md](../room.md).
 
-**Test.** `crowded.sh` and `held.sh` in `agent-room.txtar`.
+**Test.** `crowded.sh` in `agent-room.txtar`, and `seeded.sh` in `agent-room-datasets.txtar`.

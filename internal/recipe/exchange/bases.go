@@ -19,8 +19,8 @@ const (
 	cheapStride = 448 << 10
 	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
 	indexWait = time.Second
-	// RetiredFor is how long a peer that is done can still make recipes for those that are not.
-	RetiredFor = time.Minute
+	// retiredFor is how long a peer that is done can still make recipes for those that are not.
+	retiredFor = time.Minute
 )
 
 // bases are the previous versions of the job's files.
@@ -116,9 +116,12 @@ func (all *bases) retire() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if !all.retired {
-		all.retired, all.closing = true, time.AfterFunc(RetiredFor, all.close)
+		all.retired, all.closing = true, time.AfterFunc(retiredFor, all.close)
 	}
 }
+
+// CloseBases gives up the previous version's files at once, since the disk needs the room of those that are deleted. No more deltas are made from them.
+func (x *Exchange) CloseBases() { x.bases.close() }
 
 // close leaves the bases that are in use to their last release.
 func (all *bases) close() {

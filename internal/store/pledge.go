@@ -1,0 +1,89 @@
+package store
+
+import (
+	"os"
+
+	"mete/internal/bitset"
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// Two processes that each took half of a disk with room for one copy would both fail for good. So on a tight disk a job
+// takes the room for all the files that it has yet to begin, in one call, or else none of it. That pledge is part of the held room (see room.go),
+// and each file takes its share as it is begun. The disk itself is then the account, for any users, containers and quotas.
+// A job that gets no pledge goes on without, since it may need less than it thinks, but it cannot take what another has been pledged.
+
+// tightBelow is how many times its need a disk must have free for a job to go without a pledge.
+const tightBelow = 4
+
+// Pledge holds the room for the rest of the job, if the disk is tight and has that much. Only the first call counts.
+// It is for a job that has taken all that it can from older copies.
+func (s *Store) Pledge() {
+	s.room.pledging.Do(func() {
+		free := disk.FreeSpaceIn(s.fs, s.dir).Bytes
+		if s.Borrows() || free/tightBelow > s.layout.Bytes()+int64(len(s.layout.Files))*disk.Block {
+			return
+		}
+		unbegun := bitset.New(len(s.layout.Files))
+		need := RoomFor(s.layout.Files, s.policy.Holes, func(file int) bool {
+			_, _, placed := s.files.place(file)
+			unbegun.Put(file, !placed)
+			return !placed
+		}).Bytes
+		if need == 0 || need < free/tightBelow {
+			return
+		}
+		r := &s.room
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, bytes := range []int64{need + need/32, need} { // the records and folders take room too
+			if r.hold(r.claimed+logRoom+bytes) == nil {
+				r.unbegun = unbegun
+				r.pledged.Store(bytes)
+				return
+			}
+		}
+	})
+}
+
+// redeem gives the files of a piece their share of the pledge, just before they are begun.
+func (s *Store) redeem(piece int) {
+	r := &s.room
+	if r.pledged.Load() == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var share int64
+	for e := range s.layout.Extents(piece) {
+		if r.unbegun.Has(e.File) {
+			r.unbegun.Put(e.File, false)
+			share += RoomFor(s.layout.Files[e.File:e.File+1], s.policy.Holes, func(int) bool { return true }).Bytes
+		}
+	}
+	r.draw(share)
+}
+
+// draw gives back some of the pledge. The caller holds mu.
+func (r *room) draw(bytes int64) {
+	if bytes = min(bytes, r.pledged.Load()); bytes > 0 {
+		if keep := r.pledged.Add(-bytes) + r.claimed + logRoom; keep < r.held {
+			_ = r.hold(keep) // or else the next release does
+		}
+	}
+}
+
+// HeldRoom is the room that the job at an output holds for what it has yet to write.
+func HeldRoom(out string) int64 {
+	info, err := os.Lstat(heldRoom.In(state.Dir(out)))
+	if err != nil {
+		return 0
+	}
+	return disk.Allocated(info)
+}
+
+// DropHeldRoom frees what a job that was killed still holds, and reports whether there was any.
+func DropHeldRoom(out string) bool {
+	name := heldRoom.In(state.Dir(out))
+	return HeldRoom(out) > 0 && state.Fenced(name).Remove(name) == nil
+}
