@@ -151,6 +151,7 @@ func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
 }
 
 // reaches reports whether a listed entry's name leads, in a tree, to what the vault has under it.
+// An upload may have stored a link as a copy, with a version of its own. A weak sum will do to show that, as only accident is to be ruled out.
 func reaches(tree []dataset.File, f dataset.File) bool {
 	name := dataset.Follow(tree, f.Name)
 	found, isEntry := dataset.Find(tree, name)
@@ -164,7 +165,7 @@ func reaches(tree []dataset.File, f dataset.File) bool {
 		return has(tree, name) && (!isEntry || found.Mode.IsDir())
 	}
 	return isEntry && found.Mode.IsRegular() && found.Size == f.Size &&
-		(f.Size == 0 || found.Version == f.Version || f.Checksum.Trusted() && found.Checksum == f.Checksum)
+		(f.Size == 0 || found.Version == f.Version || f.Checksum.Known() && found.Checksum == f.Checksum)
 }
 
 // has reports whether a tree has a name, be it only as the folder of others.
