@@ -18,7 +18,8 @@ const SlurmNodes = "SLURM_JOB_NODELIST"
 // srun is the launcher inside a Slurm job. Each node has a step of its own, so one that dies or freezes holds up no other.
 // The step shares all that the job has on its node, and gets this process's variables whatever the job's --export says.
 // One for a node that is down would never start, so it fails after five minutes.
-const srun = `exec srun $component --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --immediate=300 --quiet --nodelist "$@"`
+// It starts in the home folder, as under ssh, since relative paths start there.
+const srun = `cd "${HOME:-$(getent passwd "$(id -u)" | cut -d: -f6)}" 2>/dev/null; exec srun $component --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --immediate=300 --quiet --nodelist "$@"`
 
 var (
 	slurmVariable = regexp.MustCompile(`^(SLURM|SRUN)_\w+$`)

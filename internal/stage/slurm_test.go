@@ -26,3 +26,20 @@ func TestEveryComponentOfASlurmJobIsLaunched(t *testing.T) {
 		}
 	}
 }
+
+func TestASlurmStepStartsInTheHomeFolder(t *testing.T) {
+	home := t.TempDir()
+	if err := os.WriteFile(filepath.Join(home, "srun"), []byte("#!/bin/sh\ntest . -ef \"$HOME\""), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for name, value := range map[string]string{"PATH": home, "HOME": home, "SLURM_HET_SIZE": "", SlurmNodes: "n0"} {
+		t.Setenv(name, value)
+	}
+	_, launcher, err := SlurmJob(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if said, err := exec.Command("/bin/sh", "-c", launcher, "launcher", "n0").CombinedOutput(); err != nil {
+		t.Errorf("srun started elsewhere: %v %s", err, said)
+	}
+}
