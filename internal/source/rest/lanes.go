@@ -16,11 +16,22 @@ import (
 // A new connection for each would rule that out, but a NAT has few ports to give.
 //
 // So such a request goes on a lane: a connection that carries one request at a time. It is followed there by a twin, whose condition
-// cannot hold. If the first answer was a copy, the real one is still on its way, and comes where the twin's 412 should.
+// cannot hold. If the first answer was a copy, the real one is still on its way, and comes where the twin's answer should.
 // See journal/real-clouds.md.
 
 // maxLaneAnswer bounds the body that is held back until the twin is answered.
 const maxLaneAnswer = 1 << 20
+
+// A condition is a header that makes a twin, with the status that a sound server then gives.
+type condition struct {
+	header, value string
+	status        int
+}
+
+var (
+	otherVersion = condition{"If-Match", `"mete-never"`, http.StatusPreconditionFailed}
+	noVersion    = condition{"If-None-Match", "*", http.StatusNotModified} // for nginx, which hangs up after a 412
+)
 
 type confirmationKey struct{}
 
@@ -40,17 +51,17 @@ func (s *subjectSet) add(subject uint32) bool {
 }
 
 // sendOnLane sends a request that has been made before. If a lane cannot show that the answer is new, it asks again on a new connection.
-func (g *repeatGuard) sendOnLane(r *http.Request, subject uint32) (*http.Response, error) {
+func (g *repeatGuard) sendOnLane(r *http.Request, subject uint32, c condition) (*http.Response, error) {
 	from := g.kept.take()
 	lane := g.kept.takeLane()
 	answer, err := exchangeOn(lane, r)
 	twin := answer
 	if err == nil && answer.reused && answer.is(http.StatusOK) {
 		unmet := r.Clone(r.Context())
-		unmet.Header.Set("If-Match", `"mete-never"`)
+		unmet.Header.Set(c.header, c.value)
 		twin, err = exchangeOn(lane, unmet)
 	}
-	if err == nil && answer.is(http.StatusOK) && (!answer.reused || twin.conn == answer.conn && twin.is(http.StatusPreconditionFailed)) {
+	if err == nil && answer.is(http.StatusOK) && (!answer.reused || twin.conn == answer.conn && twin.is(c.status)) {
 		g.kept.putLane(lane, from)
 		return answer.Response, nil
 	}

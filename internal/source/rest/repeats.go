@@ -26,8 +26,8 @@ import (
 // The first wrong answer is always such a copy. So an answer is not believed if the same connection has already brought one
 // like it for another request. The connection is closed, and the request is made again on another.
 //
-// Identical files would be paid for twice that way. So a read avoids any connection that has
-// carried the same range of another file with the same ETag. See journal/repeated-answers.md.
+// Identical files would be paid for twice that way. So a read that no seal or hash will judge avoids any connection
+// that has carried the same range of another file with the same ETag. See journal/repeated-answers.md.
 
 const (
 	// comparedBytes is how much of their bodies two answers must share, to be alike.
@@ -50,11 +50,13 @@ type repeatGuard struct {
 	asked         subjectSet
 	recurring     subjectSet // each has cost a kept connection by being made again, as a poll is, and goes by single from then on
 	unfitForLanes subjectSet
+	lookalikes    lookalikeHeads
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
 	g := &repeatGuard{kept: &pool{current: t.Clone()}, single: t.Clone(), writing: &pool{current: t.Clone()}}
 	g.single.DisableKeepAlives = true
+	g.lookalikes.busy = make(chan struct{}, lookalikeLanes)
 	g.kept.current.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := t.DialContext(ctx, network, address)
 		if err != nil {
@@ -101,7 +103,9 @@ func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
 		subject := subjectOf(r, dataset.File{}, http.StatusOK)
 		switch confirmsAgain := g.asked.add(subject) && r.Context().Value(confirmationKey{}) != nil; {
 		case confirmsAgain && !g.unfitForLanes.has(subject):
-			return g.sendOnLane(r, subject)
+			return g.sendOnLane(r, subject, otherVersion)
+		case !g.unfitForLanes.has(subject) && g.lookalikes.takeLane(r):
+			return g.sendLookalike(r, subject)
 		case confirmsAgain || g.recurring.has(subject):
 			return g.single.RoundTrip(r)
 		}
@@ -110,6 +114,9 @@ func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
 	resp, err := g.sendKept(r, read)
 	if err != ErrRepeated {
 		return resp, err
+	} else if r.Method == http.MethodHead && resp.StatusCode == http.StatusOK && !g.lookalikes.unfit.Load() {
+		g.lookalikes.found()
+		return g.sendLookalike(r, subjectOf(r, dataset.File{}, http.StatusOK))
 	} else if rangeOf(r) == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
 		return g.single.RoundTrip(r)
 	}
@@ -158,7 +165,7 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 	repeated, err := e.repeats(resp)
 	if passing := mayPass(resp); passing || repeated {
 		// A refusal that may pass suits any request, and so would hide that the answers are out of step.
-		if e.conn.dropped.Store(true); !passing && !read.sealChecks(resp) {
+		if e.conn.dropped.Store(true); !passing && !read.mayTake(resp) {
 			err = ErrRepeated
 		}
 	}
@@ -180,17 +187,19 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 	return resp, nil
 }
 
-// foresee returns a hash of all that is known of a read's answer beforehand, or 0 if no version is.
+// foresee returns a hash of all that is known of a read's answer beforehand, or 0 if no version is, or if its bytes will be judged.
 func (r read) foresee(request *http.Request) uint32 {
-	if !backend.Pinned(r.file) || r.sealed {
+	if !backend.Pinned(r.file) || r.sealed || r.file.Checksum.Trusted() {
 		return 0
 	}
 	return 1 | uint32(maphash.Comparable(fingerprintSeed, [...]string{r.file.Version, contentRangeFor(request, fmt.Sprint(r.file.Size))}))
 }
 
-// sealChecks reports whether an answer is the right range of a sealed file. If it is another file's, the seal will show that.
-func (r read) sealChecks(resp *http.Response) bool {
-	return r.sealed && resp.Header.Get("Content-Range") == contentRangeFor(resp.Request, fmt.Sprint(r.file.Size))
+// mayTake reports whether an answer that is like another is the right range, and may be this file's. If it is not, the seal or the hash will show that.
+// A small file is compared whole, so its answer cannot be like that for a file with another hash.
+func (r read) mayTake(resp *http.Response) bool {
+	comparedWhole := resp.ContentLength == r.file.Size && r.file.Size <= comparedBytes
+	return (r.sealed || r.file.Checksum.Trusted() && !comparedWhole) && resp.Header.Get("Content-Range") == contentRangeFor(resp.Request, fmt.Sprint(r.file.Size))
 }
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -204,6 +213,8 @@ func subjectOf(r *http.Request, f dataset.File, status int) uint32 {
 		s.byteRange, s.caching, s.version = "", "", ""
 	case status/100 == 2 && backend.Pinned(f) && VersionIsUnique(f): // which names the same bytes under any URL
 		s.host, s.path, s.query = "", "", ""
+	case status/100 == 2 && f.Checksum.Trusted(): // as does a hash
+		s.host, s.path, s.query = "", "", f.Checksum.Sum()
 	}
 	return uint32(maphash.Comparable(fingerprintSeed, s))
 }
@@ -299,12 +310,9 @@ func (e *exchange) end() {
 	}
 }
 
-// follow takes an answer's headers. It leaves out those that a server would write anew for a second copy, such as Date.
+// follow takes an answer's headers.
 func (e *exchange) follow(resp *http.Response) {
-	h := resp.Header
-	head := [...]string{resp.Status, h.Get("Etag"), h.Get("X-Goog-Generation"), h.Get("Last-Modified"),
-		h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
-	e.head = uint32(maphash.Comparable(fingerprintSeed, head))
+	e.head = headOf(resp)
 	e.content, e.complete = resp.Body, resp.Body == http.NoBody
 	e.hash.SetSeed(fingerprintSeed)
 }
