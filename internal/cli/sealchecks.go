@@ -27,6 +27,10 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	} else if err := source.CheckMirrors(l, func(string) bool { return !allowed.Has(doubt.Mirror) }, "seal a copy with --from"); err != nil {
 		return err
 	}
+	cached := source.Cached(s.source, l.Files, func(string) bool { return !allowed.Has(doubt.Mirror) })
+	if err := source.CheckCaches(source.WithOnRetry(ctx, s.retrying), s.source, cached, "seal a copy with --from"); err != nil {
+		return err
+	}
 	if i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.WebPage && f.Size > 0 }); i >= 0 {
 		return fmt.Errorf("the vault serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, seal a copy of it with --from", l.Files[i].Object)
 	}

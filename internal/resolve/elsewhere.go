@@ -32,7 +32,7 @@ func (v sealedVault) With(o source.StatOptions) source.Source {
 }
 
 func (v sealedVault) Seal(ctx context.Context) (dataset.File, bool, error) {
-	return v.manifests.statSeal(ctx)
+	return v.manifests.statSeal(ctx, v.manifests.statCurrent)
 }
 
 func (v sealedVault) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
@@ -48,11 +48,12 @@ func (m *Manifests) sealIsBilled() bool {
 }
 
 // statSeal describes the named seal. One that is absent is an error. Its Object is empty unless it is read by ranges.
-func (m *Manifests) statSeal(ctx context.Context) (f dataset.File, found bool, err error) {
+// stat is statCurrent, or statRanged where a cache's answer will do.
+func (m *Manifests) statSeal(ctx context.Context, stat func(context.Context) (dataset.File, error)) (f dataset.File, found bool, err error) {
 	if m.Release != nil {
 		return m.Release.Seal(ctx)
 	}
-	if f, err = m.statRanged(ctx); errors.Is(err, source.ErrUnsupported) || source.Denied(err) { // a URL may be signed for GET alone
+	if f, err = stat(ctx); errors.Is(err, source.ErrUnsupported) || source.Denied(err) { // a URL may be signed for GET alone
 		var whole wholeSeal
 		if whole, err = m.openWhole(ctx); err == nil {
 			f = dataset.File{Size: whole.Size(), Version: whole.version}
@@ -83,6 +84,25 @@ func (m *Manifests) statRanged(ctx context.Context) (dataset.File, error) {
 	}
 	f, err := src.Stat(ctx, "")
 	if err == nil && !source.HasETag(f) {
+		err = source.ErrUnsupported
+	}
+	return f, err
+}
+
+// statCurrent is statRanged, but also fails with source.ErrUnsupported if a cache has another version. That cache
+// would answer for the ranges too, so the seal must be fetched whole.
+func (m *Manifests) statCurrent(ctx context.Context) (dataset.File, error) {
+	f, err := m.statRanged(ctx)
+	if err != nil {
+		return f, err
+	}
+	src, _ := m.ranged(ctx) // which statRanged has opened
+	if len(source.Cached(src, []dataset.File{f}, func(string) bool { return true })) == 0 {
+		return f, nil
+	}
+	now, err := statNext(ctx, src.With(source.StatOptions{PastCaches: true}), "")
+	if err == nil && !now.Same(f) {
+		m.forget(m.Seal)
 		err = source.ErrUnsupported
 	}
 	return f, err

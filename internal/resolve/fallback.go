@@ -142,6 +142,15 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	return nil
 }
 
+// findCached notes the files whose versions rest on answers that a cache may have given, unless a seal or a hash will judge their bytes.
+func (l *Listing) findCached(src source.Source, sums map[string]dataset.Checksum, t Terms) {
+	if l.Seal != nil && t.usesSeal() || t.Allow.Has(doubt.Mirror) || CheckUnsealed(*l, t) != nil { // a job that will be refused is worth no request
+		return
+	}
+	l.cached = source.Cached(src, l.Files, func(name string) bool { return !sums[name].Trusted() })
+	l.Heads += len(l.cached)
+}
+
 // checkMirrors refuses a file that a mirror may serve in an older version than the vault lists, unless a seal or a hash will judge its bytes.
 func (l *Listing) checkMirrors(sums map[string]dataset.Checksum, t Terms) error {
 	if l.Seal != nil && t.usesSeal() || t.Allow.Has(doubt.Mirror) {

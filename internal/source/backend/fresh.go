@@ -4,7 +4,7 @@ import "context"
 
 type freshKey struct{}
 
-// Fresh marks the read of a WholeFile that is rewritten under its name, so that no cache may answer it.
+// Fresh marks the read of a WholeFile, or a Stat with StatOptions.PastCaches, that must fail sooner than take a cache's answer.
 func Fresh(ctx context.Context) context.Context { return context.WithValue(ctx, freshKey{}, true) }
 
 // WantsFresh reports whether Fresh has marked ctx.

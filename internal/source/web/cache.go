@@ -15,13 +15,15 @@ import (
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/dataset"
 	"mete/internal/source/backend"
 	"mete/internal/source/rest"
 )
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
 // Then two walks agree on a tree that never was. So a tree's listings are asked for with a parameter that no cache has seen.
-// Files are not, but for PastCaches: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing.
+// Files are not, but for PastCaches: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing,
+// and where that cannot bear them out, noteIfCached leaves them to source.CheckCaches.
 
 // cacheState is what a Server has learnt about the caches before it.
 type cacheState struct {
@@ -31,6 +33,22 @@ type cacheState struct {
 	answered   hashSet[string] // the paths that were ever answered with the parameter; any failure of those is an outage
 	queries    sync.Map        // a *queryRecord for each path that has failed with it
 	bypassNext sync.Map        // the files whose next read is to bypass caches, as the last that would have was throttled
+
+	suspected atomic.Bool        // some answer may have been a cache's, so askAlone need not try the plain name
+	versions  hashSet[[2]string] // see noteIfCached
+}
+
+// noteIfCached records a file's name and version, if the answer that gave them may be a cache's.
+func (s *Server) noteIfCached(f dataset.File, resp *http.Response) {
+	if !s.options.TrustCache && mayBeCached(resp) {
+		s.caches.versions.add([2]string{f.Name, f.Version})
+		s.caches.suspected.Store(true)
+	}
+}
+
+// foundByCache is backend.Traits.Cached.
+func (s *Server) foundByCache(f dataset.File) bool {
+	return s.caches.versions.has([2]string{f.Name, f.Version})
 }
 
 func withFresh(u *url.URL) *url.URL { return withParameter(u, rest.CacheBuster+rand.Text()) }
@@ -180,7 +198,9 @@ func (s *Server) getWhole(ctx context.Context, u *url.URL) (resp *http.Response,
 		}
 		return s.do(ctx, http.MethodGet, u, header)
 	}
-	if !backend.WantsFresh(ctx) || s.options.TrustCache {
+	if !s.tree {
+		return s.askAlone(ctx, u, get)
+	} else if !backend.WantsFresh(ctx) || s.options.TrustCache {
 		return get(u)
 	}
 	defer func() { err = s.memory.ConcludeFolder(u, err) }()
@@ -193,17 +213,67 @@ func (s *Server) getWhole(ctx context.Context, u *url.URL) (resp *http.Response,
 	return nil, err
 }
 
-// askAbout sends a HEAD. If o.PastCaches is set and the server allows, it goes by the rule of readEntries.
+// askAlone has ask request a single file, such as a manifest, with the parameter if a cache may answer without it.
+//
+// A signed URL may take no parameter, and a CDN may ignore it. Their plain answers count, as a whole file
+// mixes no versions. Under backend.Fresh they count only if they come from no cache.
+func (s *Server) askAlone(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.Response, error)) (resp *http.Response, err error) {
+	if s.options.TrustCache {
+		return ask(u)
+	} else if !s.caches.suspected.Load() {
+		if resp, err = ask(u); err != nil || !mayBeCached(resp) {
+			return resp, err
+		}
+		resp.Body.Close()
+		s.caches.suspected.Store(true)
+	}
+	resp, refusal := s.askPast(ctx, u, ask)
+	if !backend.Fatal(refusal) {
+		return resp, refusal
+	}
+	resp, err = backend.Insist(ctx, func() (*http.Response, error) { return ask(u) })
+	if err != nil || !backend.WantsFresh(ctx) {
+		return resp, err
+	} else if now := ledNow(refusal, resp); now != nil {
+		resp.Body.Close()
+		resp, err = backend.Insist(ctx, func() (*http.Response, error) { return ask(now) })
+	}
+	if err == nil && mayBeCached(resp) {
+		resp.Body.Close()
+		return nil, fmt.Errorf("%w; %s", refusal, TrustCacheAdvice)
+	}
+	return resp, err
+}
+
+// askPast has ask request u with the parameter. Under backend.Fresh it takes no answer whose Age shows that a cache has ignored that.
+func (s *Server) askPast(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.Response, error)) (resp *http.Response, err error) {
+	if backend.WantsFresh(ctx) {
+		resp, err = s.getFresh(ctx, u, ask)
+		err = s.memory.ConcludeFolder(u, err)
+	} else {
+		resp, err = ask(withFresh(u))
+		err = s.judgeQuery(ctx, u, err)
+	}
+	if err == nil {
+		forgetFresh(ctx, resp)
+	}
+	return resp, err
+}
+
+// askAbout sends a HEAD. If o.PastCaches is set and the server allows, it goes by the rule of readEntries, or for a single file of askAlone.
 func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, o backend.StatOptions) (*http.Response, error) {
-	if o.OnlyPastCaches && s.tree && !s.options.TrustCache {
+	head := func(u *url.URL) (*http.Response, error) { return s.do(ctx, http.MethodHead, u, header.Clone()) }
+	if o.PastCaches && !s.tree {
+		return s.askAlone(ctx, u, head)
+	} else if o.OnlyPastCaches && s.tree && !s.options.TrustCache {
 		return s.askFresh(ctx, u, header)
 	} else if o.PastCaches && s.tree && !s.options.TrustCache && s.memory.Last() == nil && !s.caches.takesQuery.Load() {
 		return s.askUnlisted(ctx, u, header)
 	} else if !o.PastCaches || !s.caches.takesQuery.Load() {
 		return s.do(ctx, http.MethodHead, u, header)
 	}
-	resp, refusal := s.askFresh(ctx, u, header.Clone())
-	switch refusal = s.judgeQuery(ctx, u, refusal); {
+	resp, refusal := s.askPast(ctx, u, head)
+	switch {
 	case refusal == nil:
 		return resp, nil
 	case backend.Absent(refusal):

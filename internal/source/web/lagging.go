@@ -24,7 +24,7 @@ type lagFindings struct {
 func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored bool) {
 	bare := listed.Version == bareVersion
 	dated := listed.ModTime != 0 && served.ModTime != 0
-	exact := dated && (!bare || listed.Size > 0 || listed.ModTime%int64(time.Minute) != 0) // HTML gives no size, and minutes in no known zone
+	exact := dated && hasExactTime(listed)
 	switch {
 	case mirrored && !exact:
 		l.undated = append(l.undated, listed.Name)
@@ -33,13 +33,28 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 		if served.ModTime/1e9 < listed.ModTime/1e9 || mirrored && served.Size != listed.Size {
 			l.lagging = append(l.lagging, listed.Name)
 		}
-	case dated && bare && served.Size > 0:
-		if l.inHTML == nil {
-			l.inHTML = map[string][]shownTime{}
-		}
+	case dated && bare:
 		shown := listed.ModTime / int64(time.Minute)
-		l.inHTML[folder.Host] = append(l.inHTML[folder.Host], shownTime{listed.Name, shown, shown - served.ModTime/int64(time.Minute)})
+		f := shownTime{listed.Name, shown, shown - served.ModTime/int64(time.Minute)}
+		if _, byNginx := nginxTime(served); byNginx && !f.isOffset() { // nginx lists and serves the same mtime
+			l.lagging = append(l.lagging, f.name)
+		} else if served.Size > 0 {
+			if l.inHTML == nil {
+				l.inHTML = map[string][]shownTime{}
+			}
+			l.inHTML[folder.Host] = append(l.inHTML[folder.Host], f)
+		}
 	}
+}
+
+// hasExactTime reports whether an entry gives its file's time to the second. HTML gives no size, and minutes in no known zone.
+func hasExactTime(listed dataset.File) bool {
+	return listed.ModTime != 0 && (listed.Version != bareVersion || listed.Size > 0 || listed.ModTime%int64(time.Minute) != 0)
+}
+
+// bearsOut reports whether an entry shows that the answer to a HEAD is about the file as it is now.
+func bearsOut(listed, served dataset.File) bool {
+	return hasExactTime(listed) && served.ModTime/1e9 == listed.ModTime/1e9 && served.Size == listed.Size
 }
 
 // allLagging returns the names of the files that are served older than they are listed, in order.
@@ -66,6 +81,7 @@ func (f shownTime) isOffset() bool {
 }
 
 // staleAmong names the files of one server that a cache still serves in an older version. The files are compared with each other.
+// It is for the caches that no query bypasses, such as nginx's open_file_cache.
 // A file is stale if its index is further ahead of it than of another, unless the clocks can have changed between the two.
 func staleAmong(files []shownTime) (names []string) {
 	slices.SortFunc(files, func(a, b shownTime) int { return int(a.shown - b.shown) })

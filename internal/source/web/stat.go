@@ -23,6 +23,9 @@ func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error
 		return dataset.Hash{}, naming(s.locate(f), err)
 	}
 	resp.Body.Close()
+	if mayBeCached(resp) {
+		s.caches.suspected.Store(true)
+	}
 	dated := resp.Header.Get("Last-Modified") != "" && !unaskedPage(s.locate(f), resp.Header)
 	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) && !dated {
 		return backend.Unversioned, nil // a fallback page, which may differ each time
@@ -42,6 +45,8 @@ func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 	h := resp.Header
 	if s.tree && s.isMirrored(f, resp.Request.URL) {
 		s.onMirror.add([2]string{f.Name, f.Version})
+	} else {
+		s.noteIfCached(f, resp)
 	}
 	if f.Size == 0 && !f.Seal {
 		err = s.confirmEmpty(ctx, f)

@@ -1,0 +1,232 @@
+package resolve
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/faketime"
+	"mete/internal/selection"
+	"mete/internal/source"
+	"mete/internal/source/sourcetest"
+	"mete/internal/state"
+)
+
+var lastUpload = time.Date(2026, 3, 2, 4, 5, 30, 0, time.UTC)
+
+// A servedFile is one version of a file on nginx.
+type servedFile struct {
+	text    string
+	written time.Time
+}
+
+func (f servedFile) serve(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, f.written.Unix(), len(f.text)))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", f.written, strings.NewReader(f.text))
+}
+
+func releaseOf(ctx context.Context, t *testing.T, src source.Source, terms Terms) (Listing, error) {
+	out := filepath.Join(t.TempDir(), "out")
+	sourcetest.Must(t, os.Mkdir(state.Dir(out), 0o700))
+	terms.ChunkSize, terms.TrustMtime = 100, true
+	return Release(ctx, src, terms, out, slog.New(slog.DiscardHandler))
+}
+
+const (
+	datedIndex   = `<html><title>Index of /</title><h1>Index of /</h1><hr><pre><a href="../">../</a><a href="f">f</a>  02-Mar-2026 04:05  3</pre><hr></html>`
+	undatedIndex = `<html><title>Index of /</title><h1>Index of /</h1><ul><li><a href="f">f</a></li></ul></html>`
+	exactIndex   = `[{"name":"f","type":"file","size":3,"mtime":"Mon, 02 Mar 2026 04:05:30 GMT"}]`
+)
+
+// A cachedVault has the files f and .hidden. Its cache answers for one of them.
+type cachedVault struct {
+	index, name string
+	kept        servedFile
+	age         string // that the cache gives, if it ignores queries
+	onDisk      bool   // the cache is nginx's open_file_cache, which ignores queries and gives no sign
+	fetches     atomic.Int64
+}
+
+var current = servedFile{"new", lastUpload}
+
+func (v *cachedVault) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Server", "nginx")
+	switch name := r.URL.Path[1:]; {
+	case name == "":
+		if v.index != exactIndex {
+			w.Header().Set("Content-Type", "text/html")
+		}
+		fmt.Fprint(w, v.index)
+	case name != "f" && name != ".hidden":
+		http.NotFound(w, r)
+	case name == v.name && (r.URL.RawQuery == "" || v.age != "" || v.onDisk):
+		if v.age != "" {
+			w.Header().Set("Age", v.age)
+		}
+		v.kept.serve(w, r)
+	default:
+		if r.URL.RawQuery != "" {
+			v.fetches.Add(1)
+		}
+		current.serve(w, r)
+	}
+}
+
+func TestNoUnhashedFileIsTakenInTheVersionThatACacheHasKept(t *testing.T) {
+	t.Parallel()
+	const days = 72*time.Hour + 437*time.Second
+	kept := func(text string, later time.Duration) servedFile { return servedFile{text, lastUpload.Add(later)} }
+	for name, c := range map[string]struct {
+		url   string
+		vault *cachedVault
+	}{
+		"days older":               {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("old", -days)}},
+		"withdrawn":                {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("bad", days)}},
+		"an hour older":            {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("old", -time.Hour)}},
+		"of the same minute":       {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("old", -time.Second)}},
+		"still empty":              {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("", -time.Second)}},
+		"undated":                  {"/", &cachedVault{index: undatedIndex, name: "f", kept: kept("old", -days)}},
+		"hidden":                   {"/", &cachedVault{index: exactIndex, name: ".hidden", kept: kept("old", -days)}},
+		"alone":                    {"/f", &cachedVault{name: "f", kept: kept("old", -days)}},
+		"whatever the query":       {"/", &cachedVault{index: undatedIndex, name: "f", kept: kept("old", -days), age: "600"}},
+		"open, and days older":     {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("old", -days), onDisk: true}},
+		"open, and then withdrawn": {"/", &cachedVault{index: datedIndex, name: "f", kept: kept("bad", days), onDisk: true}},
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(2 * days)))
+			var terms Terms
+			if c.vault.name == ".hidden" {
+				terms.Selection = named(t, "f\n.hidden\n")
+			}
+			src := sourcetest.InMemory(t, c.url, c.vault.ServeHTTP)
+			if l, err := releaseOf(t.Context(), t, src, terms); !source.Fatal(err) || !strings.Contains(err.Error(), "cache") {
+				t.Errorf("%s: the release is %+v: %v", name, l.Files, err)
+			}
+			c.vault.name = ""
+			if _, err := releaseOf(t.Context(), t, src, terms); err != nil {
+				t.Errorf("%s, once the cache has let go: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestACacheFetchesNoFileThatAHashOrTheListingBearsOut(t *testing.T) {
+	t.Parallel()
+	sums, err := source.ParseChecksums(strings.NewReader(sumsOf("f")))
+	sourcetest.Must(t, err)
+	for name, c := range map[string]struct {
+		index   string
+		sums    map[string]dataset.Checksum
+		fetches int64
+	}{
+		"an exact time": {exactIndex, nil, 0},
+		"a hash":        {undatedIndex, sums, 0},
+		"neither":       {datedIndex, nil, 1},
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+			vault := &cachedVault{index: c.index}
+			_, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", vault.ServeHTTP), Terms{Checksums: c.sums})
+			if err != nil || vault.fetches.Load() != c.fetches {
+				t.Errorf("with %s, the cache fetched %d files, not %d: %v", name, vault.fetches.Load(), c.fetches, err)
+			}
+		})
+	}
+}
+
+func sumsOf(names ...string) (list string) {
+	for _, name := range names {
+		list += fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(current.text)), name)
+	}
+	return list
+}
+
+func TestAManifestIsFetchedPastACache(t *testing.T) {
+	t.Parallel()
+	written := time.Unix(1e9, 0)
+	half, whole := servedFile{sumsOf("a"), written}, servedFile{sumsOf("a", "b"), written.Add(time.Second)}
+	for name, c := range map[string]struct {
+		server, query string
+		cached        bool
+	}{
+		"behind a cache":           {"nginx", "", true},
+		"signed":                   {"AmazonS3", "sig=s", false},
+		"signed, and maybe cached": {"nginx", "sig=s", false},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Server", c.server)
+			switch file := path.Base(r.URL.Path); {
+			case file == "a" || file == "b":
+				servedFile{current.text, written}.serve(w, r)
+			case file != "manifest":
+				http.NotFound(w, r)
+			case c.query != "" && r.URL.RawQuery != c.query:
+				w.WriteHeader(http.StatusForbidden)
+			case c.cached && r.URL.RawQuery == "":
+				half.serve(w, r)
+			default:
+				whole.serve(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		vault, manifest := server.URL+"/", strings.TrimSuffix(server.URL+"/manifest?"+c.query, "?")
+		src, err := source.New(t.Context(), vault, source.Options{})
+		sourcetest.Must(t, err)
+		if l, err := releaseOf(t.Context(), t, src, Terms{Manifests: &Manifests{Vault: vault, Checksums: manifest, ChecksumsAreWhole: true}}); err != nil || len(l.Files) != 2 {
+			t.Errorf("%s: the list names %+v: %v", name, l.Files, err)
+		}
+
+		sealed := (&Manifests{Vault: vault, Seal: manifest}).withSeal(src)
+		f, _, err := sealed.Seal(t.Context())
+		sourcetest.Must(t, err)
+		got := make([]byte, f.Size)
+		if err := (&source.Reader{Source: sealed, ChunkSize: 100}).Read(t.Context(), f, 0, got, nil); err != nil || !bytes.Equal(got, []byte(whole.text)) {
+			t.Errorf("%s: the seal is %q: %v", name, got, err)
+		}
+	}
+}
+
+func TestAMarkerVouchesForNoListThatOnlyACacheMayServe(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Server", "nginx")
+		switch file := path.Base(r.URL.Path); {
+		case file == "a" || file == "READY":
+			servedFile{current.text, time.Unix(1e9, 0)}.serve(w, r)
+		case file != "sums":
+			http.NotFound(w, r)
+		case r.URL.RawQuery != "":
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			servedFile{sumsOf("a"), time.Unix(1e9, 0)}.serve(w, r)
+		}
+	}))
+	defer server.Close()
+	for _, trusted := range []bool{false, true} {
+		m := &Manifests{Vault: server.URL + "/", Checksums: server.URL + "/sums", ChecksumsAreWhole: true, Access: source.Options{TrustCache: trusted}}
+		src, err := source.New(t.Context(), m.Vault, m.Access)
+		sourcetest.Must(t, err)
+		if _, err = releaseOf(t.Context(), t, src, Terms{Manifests: m, Marker: "READY"}); trusted != (err == nil) || err != nil && !strings.Contains(err.Error(), "--trust-cache") {
+			t.Errorf("if the cache is trusted (%v): %v", trusted, err)
+		}
+	}
+}
+
+func named(t *testing.T, list string) *selection.Selection {
+	s, err := selection.New(nil, nil, strings.Fields(list))
+	sourcetest.Must(t, err)
+	return s
+}
