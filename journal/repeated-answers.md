@@ -74,4 +74,5 @@ listing twice, so one that recurs takes a new connection each time.
 On a sound server this costs extra requests where answers really are identical, as for empty folders.
 It costs no extra read, because no connection carries the same range of two files with the same size
 and ETag. So a tree whose files all have one size and one mtime takes a connection for each file, which
-more than doubles its time. A seal, or ETags that are hashes, avoid that.
+more than doubles its time. A seal, checksums, or ETags that are hashes, avoid that
+([equal-files-use-up-ports](bugs/equal-files-use-up-ports.md)).
