@@ -6,7 +6,7 @@
 
 **Cause.** Their answers to `HEAD` are identical, and each was taken for a [repeated answer](../repeated-answers.md). And no connection carried the same range of two of them.
 
-**Fix.** While identical answers keep coming, `HEAD`s go on at most 24 lanes, where a twin request shows that an answer is no copy. That doubles those requests. The twin asks for a 304, since nginx hangs up after a 412.
+**Fix.** While identical answers keep coming, `HEAD`s go on at most 16 lanes, where a twin request shows that an answer is no copy. That doubles those requests. The twin asks for a 304, since nginx hangs up after a 412.
 A file with a trusted hash is read on any connection, as a sealed one is. If a broken server repeats the answer for a file of over 16 KiB, the hash must now find that, as it finds a damaged read.
 
 **Left.** Reads of such files with no hash still take a connection each. Two identical files cannot be told from a repeated answer without a second read, which would pass the ceiling on reads.

@@ -161,6 +161,8 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 	}
 	if e.follow(resp); resp.StatusCode/100 != 2 {
 		e.subject, e.foreseen = subjectOf(r, read.file, resp.StatusCode), 0
+	} else if r.Method == http.MethodHead {
+		g.lookalikes.note(e.fingerprint)
 	}
 	repeated, err := e.repeats(resp)
 	if passing := mayPass(resp); passing || repeated {

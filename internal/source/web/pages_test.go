@@ -79,7 +79,7 @@ func TestAFileOfWhichTheListingSaysTooLittleIsWatched(t *testing.T) {
 // The server's ETags are nginx's, except in the folder that the test names.
 // A headCounter counts the HEADs of a server whose files all have one size and time.
 type headCounter struct {
-	alike          bool // so are its answers, as with nginx. Each may then be asked for once more, on a connection of its own
+	alike          bool // so are its answers, as with nginx. Each may then be asked for once more
 	asked          sync.Map
 	first, repeats atomic.Int64
 }
@@ -88,7 +88,7 @@ type headCounter struct {
 func (c *headCounter) count(w http.ResponseWriter, r *http.Request) bool {
 	if !c.alike {
 		w.Header().Set("Content-Location", r.URL.Path)
-	} else if _, again := c.asked.Swap(r.URL.Path, true); again && r.Close {
+	} else if _, again := c.asked.Swap(r.URL.Path, true); again {
 		c.repeats.Add(1)
 		return false
 	}
