@@ -6,48 +6,60 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Files with one size and one mtime get the same answer to HEAD, and each such answer costs a kept connection.
-// So while they keep coming, HEADs go on lanes, where a second request shows that the answer is no copy.
+// So during a run of them HEADs go on lanes, where a second request shows that the answer is no copy.
 
 const (
-	// lookalikeGap is how many HEADs go on lanes after the last answer that was like another.
-	lookalikeGap = 256
+	// lookalikeRun is how many such answers make a run, on whatever connections they come.
+	lookalikeRun = 8
+	// A run ends after so many other answers in a row, or so long a pause. So polls never make one.
+	lookalikeGap   = 64
+	lookalikePause = 2 * time.Second
 	// lookalikeLanes is how many go at once. A lane that finds no port cannot borrow another's connection, and a NAT may give only 64.
 	lookalikeLanes = 16
-	// lookalikeRun is how many like answers in a row, on whatever connections, also send HEADs to lanes. By the time that one connection has brought two, many may have been opened.
-	lookalikeRun = 8
 )
 
 // lookalikeHeads decides which HEADs go on lanes.
 type lookalikeHeads struct {
-	busy    chan struct{} // has an element for each that is on a lane
-	left    atomic.Int64  // of lookalikeGap
-	answers subjectSet    // the hashes of the headers that lanes have brought
-	unfit   atomic.Bool   // the server has served a file, and has not failed its twin
+	busy  chan struct{} // has an element for each that is on a lane
+	unfit atomic.Bool   // the server has served a file, and has served its twin too
 
-	mu   sync.Mutex
-	last fingerprint // of the last answer on a kept connection
-	run  int         // answers in a row that were like the one before
+	mu       sync.Mutex
+	recent   [256]fingerprint // answers, by their heads
+	run, gap int
+	last     time.Time // of the run's last answer
 }
 
-func (l *lookalikeHeads) found() { l.left.Store(lookalikeGap) }
-
-// note takes an answer that a kept connection has brought.
-func (l *lookalikeHeads) note(answer fingerprint) {
+// note takes the answer to a HEAD.
+func (l *lookalikeHeads) note(head, subject uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.run++; answer.head != l.last.head || answer.subject == l.last.subject {
+	if l.gap++; l.gap > lookalikeGap || time.Since(l.last) > lookalikePause {
 		l.run = 0
 	}
-	if l.last = answer; l.run >= lookalikeRun {
-		l.found()
+	earlier := &l.recent[head%uint32(len(l.recent))]
+	if earlier.head == head && earlier.subject != subject {
+		l.run, l.gap, l.last = l.run+1, 0, time.Now()
 	}
+	*earlier = fingerprint{head: head, subject: subject}
 }
 
-func (l *lookalikeHeads) takeLane(r *http.Request) bool {
-	return r.Method == http.MethodHead && !l.unfit.Load() && l.left.Add(-1) >= 0
+func (l *lookalikeHeads) endRun() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.run = 0
+}
+
+func (l *lookalikeHeads) needLane(r *http.Request) bool {
+	if r.Method != http.MethodHead || l.unfit.Load() {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.run >= lookalikeRun && time.Since(l.last) <= lookalikePause
 }
 
 // sendLookalike sends a HEAD on a lane, and learns from the answer whether the next should go there too.
@@ -65,11 +77,11 @@ func (g *repeatGuard) sendLookalike(r *http.Request, subject uint32) (*http.Resp
 	switch l := &g.lookalikes; {
 	case err != nil:
 	case resp.StatusCode != http.StatusOK: // which has cost the lane
-		l.left.Store(0)
+		l.endRun()
 	case g.unfitForLanes.has(subject):
 		l.unfit.Store(true)
-	case l.answers.add(headOf(resp)):
-		l.found()
+	default:
+		l.note(headOf(resp), subject)
 	}
 	return resp, err
 }

@@ -2,8 +2,10 @@ package rest
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/faketime"
@@ -15,7 +17,7 @@ func connectionsFor(t *testing.T, request string, fileOf func(name string) datas
 	faketime.Test(t, func(t *testing.T) {
 		server := new(stutterer)
 		transport := server.transport(t)
-		for n := range 2 * lookalikeGap {
+		for n := range 4 * lookalikeGap {
 			name := fmt.Sprintf("%c%d", 'a'+n%5, n)
 			if _, err := ask(ForRead(t.Context(), fileOf(name), false), transport, fmt.Sprintf(request, name)); err != nil {
 				t.Fatalf("the request for %s was wasted: %v", name, err)
@@ -36,7 +38,7 @@ func hashedFile(name string) dataset.File {
 
 func TestFilesWithOneSizeAndTimeShareConnections(t *testing.T) {
 	t.Parallel()
-	if n := connectionsFor(t, "HEAD %s", func(string) dataset.File { return dataset.File{} }); n > 2 {
+	if n := connectionsFor(t, "HEAD %s", func(string) dataset.File { return dataset.File{} }); n > 2*lookalikeRun+1 { // two for each answer that begins the run, and a lane
 		t.Errorf("their HEADs took %d connections", n)
 	}
 	if n := connectionsFor(t, "GET %s bytes=0-99", hashedFile); n > 1 {
@@ -66,14 +68,34 @@ func TestACopyOfAnAnswerIsNotTakenForAHashedFile(t *testing.T) {
 
 func TestACopyOfAnAnswerIsNotTakenOnALaneOfLookalikes(t *testing.T) {
 	t.Parallel()
+	for before := range 2 * lookalikeRun {
+		faketime.Test(t, func(t *testing.T) {
+			server := new(stutterer)
+			transport := server.transport(t)
+			for n := range before + 1 {
+				server.again = 1 // on each new connection
+				ask(t.Context(), transport, fmt.Sprint("HEAD a", n))
+			}
+			server.again = 0
+			if got, err := ask(t.Context(), transport, "HEAD missing"); !strings.HasPrefix(got, "404") {
+				t.Errorf("after %d lookalikes, a missing file got %s: %v", before, got, err)
+			}
+		})
+	}
+}
+
+func TestPollsOfLookalikesTakeNoLane(t *testing.T) {
+	t.Parallel()
 	faketime.Test(t, func(t *testing.T) {
-		server := new(stutterer)
-		transport := server.transport(t)
-		ask(t.Context(), transport, "HEAD a")
-		server.again = 1 // on the lane that the next answer leads to
-		ask(t.Context(), transport, "HEAD b")
-		if got, err := ask(t.Context(), transport, "HEAD missing"); !strings.HasPrefix(got, "404") {
-			t.Errorf("a missing file got %s: %v", got, err)
+		var heads lookalikeHeads
+		for n := range uint32(4 * lookalikeRun) {
+			heads.note(1, n)
+		}
+		for n := range uint32(4 * lookalikeRun) {
+			if time.Sleep(2 * lookalikePause); heads.needLane(&http.Request{Method: http.MethodHead}) {
+				t.Fatalf("poll %d takes a lane", n)
+			}
+			heads.note(1, n)
 		}
 	})
 }

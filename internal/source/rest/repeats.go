@@ -104,7 +104,7 @@ func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
 		switch confirmsAgain := g.asked.add(subject) && r.Context().Value(confirmationKey{}) != nil; {
 		case confirmsAgain && !g.unfitForLanes.has(subject):
 			return g.sendOnLane(r, subject, otherVersion)
-		case !g.unfitForLanes.has(subject) && g.lookalikes.takeLane(r):
+		case !g.unfitForLanes.has(subject) && g.lookalikes.needLane(r):
 			return g.sendLookalike(r, subject)
 		case confirmsAgain || g.recurring.has(subject):
 			return g.single.RoundTrip(r)
@@ -114,8 +114,7 @@ func (g *repeatGuard) send(r *http.Request) (*http.Response, error) {
 	resp, err := g.sendKept(r, read)
 	if err != ErrRepeated {
 		return resp, err
-	} else if r.Method == http.MethodHead && resp.StatusCode == http.StatusOK && !g.lookalikes.unfit.Load() {
-		g.lookalikes.found()
+	} else if resp.StatusCode == http.StatusOK && g.lookalikes.needLane(r) {
 		return g.sendLookalike(r, subjectOf(r, dataset.File{}, http.StatusOK))
 	} else if rangeOf(r) == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
 		return g.single.RoundTrip(r)
@@ -162,7 +161,7 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 	if e.follow(resp); resp.StatusCode/100 != 2 {
 		e.subject, e.foreseen = subjectOf(r, read.file, resp.StatusCode), 0
 	} else if r.Method == http.MethodHead {
-		g.lookalikes.note(e.fingerprint)
+		g.lookalikes.note(e.head, e.subject)
 	}
 	repeated, err := e.repeats(resp)
 	if passing := mayPass(resp); passing || repeated {
