@@ -36,7 +36,7 @@ var outsideTheCore = []mutant{
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
 	{"a read confirmed by an earlier listing", "source/backend/shared.go", "call.began > moment && ", "",
 		"source/web.TestAListingConfirmsOnlyWhatArrivedBeforeIt", "overwritten was passed on"},
-	{"a read confirmed by a stale copy of an answer", "source/rest/lanes.go", " && twin.is(http.StatusPreconditionFailed)", "",
+	{"a read confirmed by a stale copy of an answer", "source/rest/lanes.go", " && twin.is(c.status)", "",
 		"source/rest.TestConfirmationsKeepTheirConnectionAndTakeNoStaleAnswer", "the answer is"},
 	{"a long range over chunks that were paid for", "pipeline/vault_queue.go", " && v.depot.Unpaid(run[n].Piece)", "",
 		"pipeline.TestALongRangeLeavesOutWhatHasBeenPaidFor", "by the requests"},
