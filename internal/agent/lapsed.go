@@ -21,9 +21,12 @@ func (s *versions) runsElsewhere() bool {
 		return false
 	}
 	noted, _ := disk.ReadFile(disk.OS, state.HookLock.In(dir))
-	theirs, own := parseMountID(string(noted)), mountOf(dir)
-	restarted := own.place == theirs.place && own.boot != theirs.boot
-	return len(noted) > 0 && !own.sharesLocks(theirs) && !restarted
+	return len(noted) > 0 && !mountOf(dir).onMachineOf(parseMountID(string(noted)))
+}
+
+// onMachineOf reports whether another mount is this one, or was this one before the machine restarted or the disk was mounted again.
+func (m mountID) onMachineOf(other mountID) bool {
+	return m.sharesLocks(other) || m.place == other.place
 }
 
 // noteRunning writes that record into a lock file. A full disk is no reason to skip the command.

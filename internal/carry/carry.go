@@ -64,9 +64,12 @@ func (t Trip) run(replace bool) (r record, err error) {
 	}
 	defer disk.RemoveAll(t.FS, folder.Path(staging))
 	t.adoptEarlierCopies(folder, r)
+	known := len(r.Files)
+	if err := t.dropDeleted(r); err != nil { // first, since a file may have become a folder
+		return r, err
+	}
 	outdated := slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return !t.needsCopy(r, name, replace) })
-	deleted := t.deleted(r)
-	if len(outdated)+len(deleted) == 0 && r.From == filepath.Base(t.From) {
+	if len(outdated) == 0 && len(r.Files) == known && r.From == filepath.Base(t.From) {
 		return r, nil
 	}
 	r.From = filepath.Base(t.From)
@@ -78,14 +81,6 @@ func (t Trip) run(replace bool) (r record, err error) {
 		return r, err
 	}
 	changed := map[string]bool{} // folders
-	for _, name := range deleted {
-		if r.Files[name].isCopy(t.FS, t.To+name) {
-			if changed[remove(t.FS, t.To, name, t.Released)] = true; exists(t.FS, t.To+name) {
-				continue
-			}
-		}
-		delete(r.Files, name)
-	}
 	for i, name := range outdated {
 		if f, staged := copies[name]; staged {
 			if err := t.place(filepath.Join(folder.Path(staging), strconv.Itoa(i)), name, changed); err != nil {
@@ -96,10 +91,8 @@ func (t Trip) run(replace bool) (r record, err error) {
 			r.Files[name] = f
 		}
 	}
-	for dir := range changed {
-		if err := t.FS.SyncDir(dir); err != nil && !disk.Missing(err) {
-			return r, err
-		}
+	if err := t.sync(changed); err != nil {
+		return r, err
 	}
 	r.Coming = nil
 	return r, recordNote.WriteIn(folder, r)
@@ -120,18 +113,32 @@ func (t Trip) needsCopy(r record, name string, replace bool) bool {
 	return !current && was.isCopy(t.FS, t.To+name)
 }
 
-// deleted returns the files that were carried from From, and that the node has deleted there.
-func (t Trip) deleted(r record) (names []string) {
+// dropDeleted removes the untouched copies of the files that From lacks, and takes them off the record.
+func (t Trip) dropDeleted(r record) error {
 	if t.Shown || !exists(t.FS, t.From) {
 		return nil
 	}
-	for name, f := range r.Files {
-		if info, err := t.FS.Stat(t.From + name); f.From == filepath.Base(t.From) && (disk.Missing(err) || info.Type.IsDir()) {
-			names = append(names, name)
+	changed := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(r.Files)) {
+		if info, err := t.FS.Stat(t.From + name); !disk.Missing(err) && !info.Type.IsDir() {
+			continue
+		} else if r.Files[name].isCopy(t.FS, t.To+name) {
+			if changed[remove(t.FS, t.To, name, t.Released)] = true; exists(t.FS, t.To+name) {
+				continue
+			}
+		}
+		delete(r.Files, name)
+	}
+	return t.sync(changed)
+}
+
+func (t Trip) sync(folders map[string]bool) error {
+	for _, dir := range slices.Sorted(maps.Keys(folders)) {
+		if err := t.FS.SyncDir(dir); err != nil && !disk.Missing(err) {
+			return err
 		}
 	}
-	slices.Sort(names)
-	return names
+	return nil
 }
 
 // stage makes a durable copy of each file in dir, under its index. It leaves out those that have gone, or may not be read.

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"mete/internal/disk"
@@ -175,6 +177,59 @@ func TestAVersionThatReturnsToUseLosesNoFile(t *testing.T) {
 		t.Error("a file was deleted by the receipt of its version's earlier turn")
 	}
 }
+
+func TestACatchUpFollowsTheVersionInUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(node, *Trip)
+		want      map[string]string
+	}{
+		"a hotfix has come into use, and lacks the file": {func(n node, trip *Trip) {
+			n.must(n.Mkdir("/hotfix"))
+			trip.From = "/hotfix"
+		}, map[string]string{}},
+		"the file has become a folder": {func(n node, _ *Trip) {
+			n.write(older+"/a.idx", "")
+			n.write(older+"/a.idx/b.idx", "below")
+		}, map[string]string{"/a.idx/b.idx": "below"}},
+		"a restore has cut the copy's time": {func(n node, _ *Trip) {
+			n.must(n.SetTime(newer+"/a.idx", 1e9))
+			n.write(older+"/a.idx", "later")
+		}, map[string]string{"/a.idx": "later"}},
+	} {
+		n := newNode(t)
+		n.write(older+"/a.idx", "first")
+		trip := n.trip()
+		n.must(errors.Join(n.SetTime(older+"/a.idx", 1e9+5), trip.Begin()))
+		c.meanwhile(n, &trip)
+		trip.Names = n.list(trip.From)
+		if _, err := trip.CatchUp(); err != nil || !maps.Equal(n.contents(newer), c.want) {
+			t.Errorf("where %s, the new version has %v: %v", name, n.contents(newer), err)
+		}
+	}
+}
+
+func TestACopyKeepsLongRunsOfZerosAsHoles(t *testing.T) {
+	dir, text := t.TempDir(), "data"+strings.Repeat("\x00", 16<<20)
+	n := node{T: t}
+	n.must(os.WriteFile(dir+"/from", []byte(text), 0o600))
+	n.must(cloneOrCopy(noClones{disk.OS}, dir+"/from", dir+"/to"))
+	got, err := os.ReadFile(dir + "/to")
+	var info syscall.Stat_t
+	if n.must(errors.Join(err, syscall.Stat(dir+"/to", &info))); string(got) != text || info.Blocks*512 > 4<<20 {
+		t.Errorf("the copy has %d bytes in %d blocks", len(got), info.Blocks)
+	}
+}
+
+type noClones struct{ disk.FS }
+
+func (f noClones) OpenFile(name string, flag int) (disk.File, error) {
+	file, err := f.FS.OpenFile(name, flag)
+	return unclonable{file}, err
+}
+
+type unclonable struct{ disk.File }
+
+func (unclonable) Clone(disk.File) error { return errors.ErrUnsupported }
 
 func TestTheCopiesOfReleaseE4c7020eAreCaughtUp(t *testing.T) {
 	n := newNode(t)

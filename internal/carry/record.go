@@ -59,10 +59,11 @@ func (f file) holds(fsys disk.FS, path string) bool {
 	return err == nil && sum == f.Sum
 }
 
-// isCopy reports whether path is the copy that was made, and nobody has written it since. A chmod or a backup's link is no write.
+// isCopy reports whether path is the copy that was made, and nobody has written it since. A chmod or a backup's link is no write,
+// and nor is a restore, which may cut the time to its second.
 func (f file) isCopy(fsys disk.FS, path string) bool {
 	info, err := fsys.Stat(path)
-	return err == nil && info.Modified == f.Copy.Modified && f.holds(fsys, path)
+	return err == nil && (info.Modified == f.Copy.Modified || info.Modified == f.Copy.Modified/1e9*1e9) && f.holds(fsys, path)
 }
 
 // sumOf hashes a file's bytes, or a link's target, together with its type.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -169,13 +168,33 @@ func Unshare(fsys FS, name string) error {
 	return Replace(fsys, name, name+TempSuffix, func(to File) error { return CopyInto(fsys, to, name) })
 }
 
-// CopyInto fills an empty file with the bytes of another.
+// CopyInto fills an empty file with the bytes of another. Long runs of zeros become holes, since the other may be sparse.
 func CopyInto(fsys FS, to File, name string) error {
 	from, err := fsys.OpenFile(name, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
-	_, err = io.Copy(io.NewOffsetWriter(to, 0), io.NewSectionReader(from, 0, math.MaxInt64))
-	return err
+	size, err := from.Size()
+	if err != nil {
+		return err
+	}
+	const holeBytes = 256 << 10
+	buf := make([]byte, min(size+1, holeBytes))
+	for offset, endsInHole := int64(0), false; ; {
+		n, err := from.ReadAt(buf, offset)
+		if err != nil && err != io.EOF {
+			return err
+		} else if n == 0 && endsInHole {
+			return to.Truncate(offset)
+		} else if n == 0 {
+			return nil
+		}
+		if endsInHole = n == holeBytes && AllZeros(buf); !endsInHole {
+			if _, err := to.WriteAt(buf[:n], offset); err != nil {
+				return err
+			}
+		}
+		offset += int64(n)
+	}
 }
