@@ -22,7 +22,7 @@ Such a seal cannot show an edit that a power cut has hidden, until it is made ag
 A path keeps its versions, since a server and its NFS clients must agree on them, and so must a seal. The mount is instead part of each fact's evidence.
 A fact of an earlier release has none, and counts if it was gained since the machine started.
 
-**Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes.
+**Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes. On four cores the first listing of a cached file of 2 GB took 0.66 s and not 0.001 s, and that of 50,000 small files 0.35 s as before (one run each).
 A `get` or an agent whose source is a path on a local disk, with no seal, reads it all again after a restart of the machine. The first publish after a restart reads every file.
 
 **Not covered.** An NFS client cannot see that its server has lost power. For a disk that is mounted inside a source, only a restart of the machine counts: counting its mount too made a tree cost a whole read whenever that disk had been away.
@@ -59,4 +59,5 @@ So a seal gets two changes, if the current release is among the last nine. The f
 
 `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` now also draws rotations, stale lists, `--reuse` and early restarts, from a second stream of random numbers, so that the recorded sequences stay as they were.
 Its first 300 seeds found that a stale hash could still prove bytes that an earlier seal had saved under the same name. `Judge.Stale` now rules those out too.
+The next 400 passed. One of the 250 after those showed the same where only an unfinished job's list had the hash, so that list now counts as well.
 They also showed that a run whose list is stale reads some saved chunks of other files while it looks for the cause. The model does not hold that run to the meter.

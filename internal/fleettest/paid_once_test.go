@@ -439,7 +439,13 @@ func playWidely(t *testing.T, seed int) {
 }
 
 // A file is saved under a seal that was made without the vault, and then has its hash. It changes, and the list does not.
-func TestAStaleListProvesNoBytesThatASealOnceHad(t *testing.T) { playWidely(t, 77000228) }
+// In the second sequence only the list of an unfinished job shows that the hash is stale.
+func TestAStaleListProvesNoBytesThatASealOnceHad(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{77000228, 79000097} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWidely(t, seed) })
+	}
+}
 
 func TestOwnReadsUnderTheDirectRuleAreMixedWithNoGuess(t *testing.T) {
 	Run(t, 2, func(f *Fleet) { newSequence(f, 514).play() })

@@ -362,6 +362,19 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 	})
 }
 
+// noteStale goes by an unfinished job's list, which shows a hash under an older version though nothing of that file may have been saved.
+func (h *importer) noteStale(earlier *job.Job, names dataset.Index) {
+	find, none := names.Finder(), new(facts.Evidence)
+	for n := range earlier.Files {
+		was := &earlier.Files[n]
+		if !was.Checksum.Known() {
+			continue
+		} else if file, ok := find(was.Name); ok && was.Version != h.job.Files[file].Version && h.known.judge.Stale(file, facts.Fact{File: was, Why: none}) {
+			h.known.stale.Add(file)
+		}
+	}
+}
+
 // survey reads what a place's record says lies there.
 func (h *importer) survey(p *place, names dataset.Index) error {
 	j := h.job
@@ -371,6 +384,7 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 		if r == nil {
 			return err
 		}
+		h.noteStale(r.Job, names)
 		loose, err := depot.LooseBytes(r.Job, r.out)
 		for file, runs := range loose {
 			if f := r.Job.Files[file]; !f.Seal {
