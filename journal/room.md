@@ -12,7 +12,7 @@ So estimates failed syncs that fitted, and versions and saved bytes went while t
 |---|---|---|
 | How does one dataset prune another? | Each job leaves a copy of what it needs on a shelf, and closes the shelf while it inherits or switches. | Asking the other's goroutine, which may be in a `--prepare` for hours, or may not exist. |
 | What if the sync ahead is stuck? | It loses its turn after 30 seconds with nothing saved. | Deleting versions until both fit, since an estimate would then delete. |
-| How do separate processes take turns? | On a tight disk a job holds all its remaining blocks in one file, or none. The disk is the account, whatever the users, containers and quotas. | Locks on the mount point. Containers see different ones, and two members of one fleet could wait for each other. |
+| How do separate processes take turns? | On a tight disk a job holds all its remaining blocks in one file, or none. The disk is the account, whatever the users and containers. | Locks on the mount point. Containers see different ones, and two members of one fleet could wait for each other. |
 | What about deleted files that a node has open for deltas? | The node closes them when a sync lacks room. | Waiting out their minute. In the seeded test that held up a sync for 57 seconds. |
 | How is a command's failure told from a full disk? | The free room is watched while it runs. "No space left" in its last line widens the margin to 128 MiB. | That line alone, since it may be about another disk, and every version would go. |
 | What if a release can never fit? | A lower bound of its need is held to an upper bound of what could be freed, and no version goes. | Deleting them all first. |
@@ -27,4 +27,6 @@ and the two took turns at failing for 35 seconds. The winner now counts its reco
 - A sync that gives up saved files to break a jam buys them again.
 - On a tight disk, a sync takes its room at its start and not as it goes.
 
-**What is left.** Between separate processes only blocks are held, and not inodes, and only on a disk that can reserve them. One process never deletes another's versions.
+**What is left.** Two `get`s of 60 MB began together on ext4 with room for 100 MB. With files of 2 MB, one finished in 8 trials of 8, against 1 of 4 before. With files of 100 kB it was 3 of 8, against 1 of 4.
+There the loser takes the disk to its last block, and a write of the winner then fails although it has given back room for it. That needs writes that go into the held blocks themselves.
+Between separate processes no inodes are held, and nothing under a quota or on a disk that cannot reserve blocks. One process never deletes another's versions.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"math/rand/v2"
 	"os"
+	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/disk"
@@ -10,11 +12,13 @@ import (
 
 // Two processes that each took half of a disk with room for one copy would both fail for good. So on a tight disk a job
 // takes the room for all the files that it has yet to begin, in one call, or else none of it. That pledge is part of the held room (see room.go),
-// and each file takes its share as it is begun. The disk itself is then the account, for any users, containers and quotas.
+// and each file takes its share as it is begun. The disk itself is then the account, for any users and containers.
 // A job that gets no pledge goes on without, since it may need less than it thinks, but it cannot take what another has been pledged.
 
 // tightBelow is how many times its need a disk must have free for a job to go without a pledge.
 const tightBelow = 4
+
+const pledgeTries, pledgePause = 4, 20 * time.Millisecond
 
 // Pledge holds the room for the rest of the job, if the disk is tight and has that much. Only the first call counts.
 // It is for a job that has taken all that it can from older copies.
@@ -36,14 +40,37 @@ func (s *Store) Pledge() {
 		r := &s.room
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, bytes := range []int64{need + need/32, need} { // the records and folders take room too
+		for try := 0; try < pledgeTries && need+logRoom <= free; try++ {
+			bytes := min(need+need/16, free-logRoom) // the records and folders take room too
 			if r.hold(r.claimed+logRoom+bytes) == nil {
 				r.unbegun = unbegun
 				r.pledged.Store(bytes)
 				return
 			}
+			time.Sleep(rand.N(pledgePause << try)) // two jobs that ask at one moment may each get a part, and fail
+			free = disk.FreeSpaceIn(s.fs, s.dir).Bytes
 		}
+		r.shortfall = need - free
 	})
+}
+
+// MakeRoom makes sure of the space for a piece, so that a full disk is found before the vault is paid for it.
+// Once the disk has refused a job that got no pledge, that job takes no more until the disk has what it lacked.
+// Otherwise it would take the shares of another job's pledge, which are free for a moment before they are written.
+func (s *Store) MakeRoom(piece int) error {
+	if s.isHeld(piece) || s.Borrows() {
+		return nil
+	}
+	s.Pledge()
+	r := &s.room
+	if refusal := r.refusal.Load(); refusal != nil && disk.FreeSpaceIn(s.fs, s.dir).Bytes < r.shortfall {
+		return *refusal
+	}
+	err := s.claimRoom(piece)
+	if disk.Full(err) {
+		r.refusal.Store(&err)
+	}
+	return err
 }
 
 // redeem gives the files of a piece their share of the pledge, just before they are begun.

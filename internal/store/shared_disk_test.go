@@ -6,23 +6,34 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
-// Two processes copy a tree each, at the same pace, to a disk that has room for one and a half. One of them should finish.
 func TestOneOfTwoCopiesFinishesOnADiskWithRoomForOne(t *testing.T) {
 	t.Parallel()
+	must(t, raceTwoCopies(t, func(fsys disk.FS) disk.FS { return fsys }))
+}
+
+// A quota does not show in the disk's free room, so neither job knows that it needs a pledge.
+func TestOneOfTwoCopiesFinishesUnderAQuotaWithRoomForOne(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "processes-share-room-and-jam", raceTwoCopies(t, func(fsys disk.FS) disk.FS { return struct{ disk.FS }{fsys} }))
+}
+
+// raceTwoCopies has two jobs copy a tree each, at the same pace, to a disk that has room for one and a half. One of them should finish.
+func raceTwoCopies(t *testing.T, seenAs func(disk.FS) disk.FS) error {
 	const files, size = 20, 50_000
 	var list []dataset.File
 	for n := range files {
 		list = append(list, dataset.File{Name: fmt.Sprint("f", n), Size: size})
 	}
 	j := newJob("1", list...)
-	first, disk := inMemory(t)
-	a, _ := first.open(j)
-	b, _ := site{t, disk, first.out + "2"}.open(j)
-	disk.SetLimit(disk.Used() + files*size*3/2)
+	first, shared := inMemory(t)
+	a, _ := site{t, seenAs(shared), first.out}.open(j)
+	b, _ := site{t, seenAs(shared), first.out + "2"}.open(j)
+	shared.SetLimit(shared.Used() + files*size*3/2)
 
 	var stopped [2]error
 	for file := range files {
@@ -33,9 +44,8 @@ func TestOneOfTwoCopiesFinishesOnADiskWithRoomForOne(t *testing.T) {
 			}
 		}
 	}
-	var broken error
 	if stopped[0] != nil && stopped[1] != nil {
-		broken = fmt.Errorf("neither copy has room for all its files: %w", stopped[0])
+		return fmt.Errorf("neither copy has room for all its files: %w", stopped[0])
 	}
-	knownbug.Expect(t, "processes-share-room-and-jam", broken)
+	return nil
 }

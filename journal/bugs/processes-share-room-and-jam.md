@@ -8,4 +8,6 @@
 
 **Fix.** On a tight disk a job takes the blocks for all its remaining files in one call, or none of them. See [room.md](../room.md).
 
+**Left.** Trees of small files, inodes and quotas can still jam. `TestOneOfTwoCopiesFinishesUnderAQuotaWithRoomForOne` is expected to fail.
+
 **Test.** `TestOneOfTwoCopiesFinishesOnADiskWithRoomForOne`.

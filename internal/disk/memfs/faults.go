@@ -47,6 +47,13 @@ func (m *FS) OpenFiles() int {
 	return m.open
 }
 
+// FreeBytes is what the limit leaves, if there is one.
+func (m *FS) FreeBytes() (free int64, limited bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(m.limit-m.used, 0), m.limit > 0
+}
+
 // Used is the size of all files together.
 func (m *FS) Used() int64 {
 	m.mu.Lock()
