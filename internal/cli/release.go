@@ -82,7 +82,7 @@ interrupted, the same command deletes the rest.`,
 	f.SortFlags = false
 	f.StringVar(&r.to, "to", "", "switch only the nodes whose names match this `GLOB`, in the syntax of --include")
 	f.StringVar(&r.forget, "forget", "", "delete the release with this `NAME`, and the objects that no other release uses")
-	r.register(f)
+	r.register(f, "trust-cache")
 	return cmd
 }
 

@@ -32,12 +32,13 @@ type repositoryFlags struct {
 	json bool
 }
 
-func (r *repositoryFlags) register(f *pflag.FlagSet) {
+// register adds the flags of a source that every such command has, and some more.
+func (r *repositoryFlags) register(f *pflag.FlagSet, more ...string) {
 	// Only chooses the form of the output, so there is no gain to measure. Off for people; give it to a program.
 	f.BoolVar(&r.json, "json", false, "print a JSON object on each line")
 	var ofSource pflag.FlagSet
 	r.sourceFlags.register(&ofSource)
-	for _, name := range []string{"credentials", "requester-pays", "bucket-in-host"} {
+	for _, name := range append([]string{"credentials", "requester-pays", "bucket-in-host"}, more...) {
 		f.AddFlag(ofSource.Lookup(name))
 	}
 }

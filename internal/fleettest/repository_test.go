@@ -163,6 +163,9 @@ func TestAGetNeverFollowsAStalePointer(t *testing.T) {
 				f.Peers.Get("--release", "current")
 				f.Peers.Await(c.refusal)
 				if f.Peers.AwaitExit(1); !c.hasFollowed {
+					f.Peers.Get("--release", "good")
+					p.await(f.Peers, "good")
+					f.Mete("release", f.Vault.URL("operator"), "--trust-cache")
 					return
 				} else if text, _ := os.ReadFile(filepath.Join(f.Peers[0].Out, "notes")); string(text) != "good" {
 					f.Fatalf("the copy is of %q", text)

@@ -35,11 +35,18 @@ type Reader struct {
 	Vault source.Source
 	// Admit, if not nil, is given each pointer that the vault serves, and returns the one to go by.
 	Admit func(served *Pointer) (*Pointer, error)
+
+	byName bool // it seeks a release by its name, which never stands for other content, so a pointer of any age will do
 }
 
 // Pointer reads the pointer, past any cache. Its error is ErrNoRepository if there is none.
 func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
 	b, err := r.whole(backend.Fresh(ctx), PointerName, maxPointerBytes)
+	if r.byName && (errors.Is(err, source.ErrUnsteady) || source.Fatal(err) && !source.Absent(err)) {
+		if cached, failure := r.whole(ctx, PointerName, maxPointerBytes); failure == nil {
+			b, err = cached, nil
+		}
+	}
 	if source.Absent(err) {
 		return nil, fmt.Errorf("%w, as it has no %s; check the URL, or make one with 'mete publish'", ErrNoRepository, PointerName)
 	} else if err != nil {
@@ -121,7 +128,10 @@ func (r Reader) Source(release Release) source.Source {
 
 // Follow is Source for the release with a name, which is looked up when its seal is first asked for.
 // For Current it reads the pointer each time, so that a move shows as a new seal.
-func (r Reader) Follow(name string) source.Source { return &releaseSource{Reader: r, name: name} }
+func (r Reader) Follow(name string) source.Source {
+	r.byName = name != Current
+	return &releaseSource{Reader: r, name: name}
+}
 
 // A releaseSource turns reads of a release's files into reads of the objects that hold them.
 type releaseSource struct {
