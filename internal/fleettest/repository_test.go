@@ -117,10 +117,10 @@ func TestAGetSeesThePointerPastACacheAndNeverLists(t *testing.T) {
 				}
 				f.Peers.Get(flags...)
 				f.Peers.AwaitFailure("add --release current")
-				for release, name := range map[string]string{"current": "tue", "mon": "mon"} {
-					f.Peers.Get(append(flags, "--release", release)...)
-					p.await(f.Peers, name)
-				}
+				f.Peers.Get(append(flags, "--release", "current")...)
+				p.await(f.Peers, "tue")
+				f.Peers.Get("--release", "mon")
+				p.await(f.Peers, "mon")
 			})
 		})
 	}
