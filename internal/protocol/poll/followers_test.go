@@ -1,9 +1,13 @@
 package poll_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 )
@@ -28,4 +32,38 @@ func TestFollowersTakeFewPlacesAtAHostAndNoMembers(t *testing.T) {
 	if kept != 16 {
 		t.Errorf("it hosts %d followers", kept)
 	}
+}
+
+// The liar asks for nothing, and replaces all its visits every five seconds.
+func TestOneFollowerCannotKeepEveryPlaceAtAHost(t *testing.T) {
+	t.Parallel()
+	const places = 16
+	h, links := newHost(job.Seal, 4), step.LinkID(0)
+	take := func(now time.Duration, e step.Event) []step.Effect {
+		h.out.Reset()
+		h.Poller.Step(now, e)
+		return h.out.Effects
+	}
+	visit := func(now time.Duration) (seated bool) {
+		links++
+		hangups := only[step.Hangup](take(now, step.LinkUp{Link: links, Peer: step.Follower, Visit: true}))
+		return !slices.ContainsFunc(hangups, func(e step.Hangup) bool { return e.Link == links })
+	}
+	broken := errors.New("an honest follower has been turned away for ten minutes")
+	var liars []step.LinkID
+	for now := time.Duration(0); now < 10*time.Minute && broken != nil; now += 5 * time.Second {
+		for _, link := range liars {
+			take(now, step.LinkDown{Link: link})
+		}
+		liars = nil
+		for range places {
+			if visit(now) {
+				liars = append(liars, links)
+			}
+		}
+		if visit(now + 2*time.Second) {
+			broken = nil
+		}
+	}
+	knownbug.Expect(t, "one-follower-shuts-out-all", broken)
 }

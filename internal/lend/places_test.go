@@ -1,0 +1,91 @@
+package lend
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/knownbug"
+	"mete/internal/mesh"
+)
+
+// These tests are of who gets a lender's slots, and a borrower's.
+
+// keepBorrowing has a peer borrow until the test ends.
+func (s *site) keepBorrowing(p *peer) {
+	var running sync.WaitGroup
+	running.Go(func() { (&Borrower{Job: p.job, Node: p, Host: p.host, Identity: p.id}).Run(s.Context()) })
+	s.Cleanup(running.Wait)
+}
+
+// lacksAfter returns an error unless a peer is whole within the limit.
+func lacksAfter(limit time.Duration, p *peer) error {
+	for began := time.Now(); p.NeedsLoan(); time.Sleep(rest) {
+		if time.Since(began) > limit {
+			return errors.New("the release has not come in " + limit.String())
+		}
+	}
+	return nil
+}
+
+// Meanwhile the borrower's other lenders have nothing either.
+func TestABorrowerGoesOnSoonAfterItsLenderReturns(t *testing.T) {
+	onSite(t, 3, func(s *site) {
+		borrower, holder := s.peer(false, mesh.Network{}), s.peer(true, mesh.Network{})
+		borrower.lenders = []mesh.Target{holder.address()}
+		for range mostLoans {
+			borrower.lenders = append(borrower.lenders, s.peer(false, mesh.Network{}).address())
+		}
+		s.net.Refuse(holder.name)
+		s.keepBorrowing(borrower)
+		time.Sleep(85 * time.Second)
+		s.net.Heal()
+		knownbug.Expect(s, "borrowers-overlook-returned-members", lacksAfter(30*time.Second, borrower))
+	})
+}
+
+// The liar asks for nothing, and replaces each of its calls before that has had its turn.
+func TestOneFollowerCannotKeepEverySlot(t *testing.T) {
+	onSite(t, 3, func(s *site) {
+		holder, liar, borrower := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{}), s.peer(false, mesh.Network{})
+		borrower.lenders = []mesh.Target{holder.address()}
+		table := TableOf(s.job)
+		var calls sync.WaitGroup
+		var held atomic.Int64
+		hold := func(ctx context.Context) error {
+			return liar.host.CallStream(ctx, liar.id, holder.address(), Protocol, table, func(conn mesh.Stream) error {
+				answer := []byte{byte(lacking)}
+				conn.Write(appendAddress(append(table[:], make([]byte, len(table))...), ""))
+				if io.ReadFull(conn, answer); verdict(answer[0]) != granted {
+					return errRefused
+				}
+				held.Add(1)
+				defer held.Add(-1)
+				_, err := io.Copy(io.Discard, conn)
+				return err
+			})
+		}
+		for range slots {
+			calls.Go(func() {
+				for backoff.Sleep(s.Context(), time.Microsecond) == nil {
+					ctx, hangUp := context.WithTimeout(s.Context(), 45*time.Second)
+					if hold(ctx) != nil && ctx.Err() == nil {
+						backoff.Sleep(ctx, time.Second)
+					}
+					hangUp()
+				}
+			})
+		}
+		s.Cleanup(calls.Wait)
+		if time.Sleep(5 * time.Millisecond); held.Load() != slots { // so the borrower never calls just between two of the liar's calls
+			s.Fatalf("the liar has %d slots", held.Load())
+		}
+		s.keepBorrowing(borrower)
+		knownbug.Expect(s, "one-follower-takes-all-loans", lacksAfter(3*time.Minute, borrower))
+	})
+}

@@ -1,0 +1,11 @@
+# With no roster, finished `get`s leave a member that is slow to start again
+
+**Showed.** An unfinished member was killed and started again during an outage of the vault. The others exited 31 s later, and it then waited without end.
+
+**Found by.** A model tester, at e4c7020e.
+
+**Cause.** A partner is given up after 30 s of refusals. A `get` answers for no job until it has looked at the vault and imported its saved data, so one that is starting looks like one that has gone.
+
+**Open.** A `get` should listen from its first moment, and say that it is starting.
+
+**Test.** `TestGetsStayForAHolderThatIsSlowToStartAgain` in internal/fleettest/nightly is expected to fail.

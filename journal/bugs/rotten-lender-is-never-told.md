@@ -1,0 +1,11 @@
+# A node lends a rotten piece again and again, and never repairs it
+
+**Showed.** A follower with `--include` had 597 of 600 chunks after 100 s, and the copy of its only lender was still damaged.
+
+**Found by.** A model tester, at e4c7020e.
+
+**Cause.** A node lends the bytes of its running job without hashing them. The borrower rejects them and hangs up, and a loan has no message that would say why.
+
+**Open.** The lender should hash what it sends, and treat a piece that fails as lost.
+
+**Test.** `TestALenderRepairsARottenPieceThatABorrowerAsksFor` in internal/fleettest/nightly is expected to fail.
