@@ -137,13 +137,25 @@ func (r recording) dropRepeats(e Observed, at treeField) {
 	if tree := (selector{e.Name, true}); e.Folder && e.Name != at.folder {
 		above, _ := r.inherited(disk.Parent(e.Name))
 		for f := range Fields {
-			if f.ofItsFolder() == at.field && r.rule(tree)[f] == above[f] {
+			if f.ofItsFolder() == at.field && r.rule(tree)[f] == above[f] && !r.singledOut(e, at.field) {
 				r.set(tree, f, value{})
 			}
 		}
 	}
 	own := selector{name: e.Name}
-	if trees, _ := r.inherited(e.Name); r.rule(own)[at.field] == trees[at.field] {
+	if trees, _ := r.inherited(e.Name); r.rule(own)[at.field] == trees[at.field] && !r.singledOut(e, at.field) {
 		r.set(own, at.field, value{})
 	}
+}
+
+// singledOut reports whether an earlier command has changed a field of an entry, or of the tree below it, and left its folder alone.
+// That command was no part of a recursive one above. Its line stays, so that it still holds if the operator undoes the later command.
+func (r recording) singledOut(e Observed, f Field) bool {
+	if e.Name == "" || !r.before.rule(selector{name: e.Name})[f].set && !r.before.rule(selector{e.Name, true})[f].set {
+		return false
+	}
+	folder, kind := disk.Parent(e.Name), f.ofItsFolder()
+	was, _ := r.before.within("", folder, kind)
+	is, _ := r.within("", folder, kind)
+	return was != is
 }

@@ -129,6 +129,8 @@ func TestChangesTakeFewLinesAndOpenNothingElse(t *testing.T) {
 		"two files":       {[]func(string, *disk.Access){where(below("docs/", "docs/"), closing)}, "docs/a file-mode=600\ndocs/b file-mode=600\n"},
 		"all but one":     {[]func(string, *disk.Access){where(below("raw/deep/", "raw/deep/", "raw/deep/07"), closing)}, "raw/deep/07 file-mode=644\nraw/deep/** file-mode=600\n"},
 		"seen half way":   {[]func(string, *disk.Access){where(func(name string) bool { return name < "raw/50" }, closing), where(below(""), closing)}, "** folder-mode=700 file-mode=600\n"},
+		"after a folder":  {[]func(string, *disk.Access){where(below("raw/"), closing), where(below(""), closing)}, "raw/** folder-mode=700 file-mode=600\n** folder-mode=700 file-mode=600\n"},
+		"after a file":    {[]func(string, *disk.Access){where(below("docs/a"), closing), where(below(""), closing)}, "docs/a file-mode=600\n** folder-mode=700 file-mode=600\n"},
 		"and then undone": {[]func(string, *disk.Access){where(below(""), closing), where(below(""), func(a *disk.Access) { a.Perm |= a.Perm & 0o500 >> 3 })}, "** folder-mode=750 file-mode=640\n"},
 	} {
 		t.Run(name, func(t *testing.T) {

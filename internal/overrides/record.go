@@ -27,10 +27,10 @@ type Observed struct {
 // Record changes the rules so that each entry gets what was stated of it, and otherwise keeps what it has.
 // entries is every file and folder of a copy in order of name, and is gone through several times. It must give the same each time.
 func (rs *Rules) Record(entries iter.Seq[Observed]) {
-	r := recording{rs, entries, map[treeField]bool{}}
+	r := recording{rs, entries, map[treeField]bool{}, rs.Snapshot()}
 	for e := range entries {
 		if e.Capped {
-			defer r.liftCeilings(rs.Snapshot())
+			defer r.liftCeilings(r.before)
 			break
 		}
 	}
@@ -42,7 +42,7 @@ func (rs *Rules) Record(entries iter.Seq[Observed]) {
 		for f := range Fields {
 			switch adopted := trees[f].set && r.adopted[treeField{from[f], f}]; {
 			case !e.Stated[f].set:
-				if adopted && f.appliesTo(e.Folder) && rs.rule(own)[f] == trees[f] {
+				if adopted && f.appliesTo(e.Folder) && rs.rule(own)[f] == trees[f] && !r.singledOut(e, f) {
 					rs.set(own, f, value{})
 				}
 			case trees[f] == e.Stated[f] || adopted && e.same(f, trees[f], e.Stated[f]):
@@ -81,6 +81,7 @@ type recording struct {
 	*Rules
 	entries iter.Seq[Observed]
 	adopted map[treeField]bool // the rules for trees that this recording has set
+	before  *Rules
 }
 
 // A candidate is a value that one field of a tree might be given.
