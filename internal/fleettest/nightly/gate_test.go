@@ -1,12 +1,16 @@
 package nightly
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -231,6 +235,63 @@ func TestARepairIsHeldToItsFilesHash(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The copy that an unfinished get replaces has other bytes with the same root in the damaged piece's place.
+func TestARestartedGetDoesNotMendFromTheCopyThatItReplaces(t *testing.T) {
+	t.Parallel()
+	for _, moved := range []bool{false, true} {
+		for _, hashed := range []bool{false, true} {
+			t.Run(fmt.Sprint("moved: ", moved, ", hashed: ", hashed), func(t *testing.T) {
+				Run(t, 1, func(f *Fleet) { restartBesideACollision(f, moved, hashed) })
+			})
+		}
+	}
+}
+
+// restartBesideACollision changes the file "large" and keeps its XXH3. With moved, the old copy has its new bytes under another name.
+func restartBesideACollision(f *Fleet, moved, hashed bool) {
+	s, p := &series{Fleet: f, rng: rand.New(rand.NewPCG(1, 1))}, f.Peers[0]
+	s.files = map[string][]byte{"large": s.collidable(3 * gateChunk)}
+	flags := []string{"--chunk-size", fmt.Sprint(gateChunk)}
+	f.Vault.Config.Digest = hashed
+	f.Vault.Put("large", s.files["large"])
+	if s.collide("large", 0); moved {
+		f.Vault.Put("next", s.files["large"])
+	}
+	p.Get(flags...).AwaitExit(0)
+
+	if moved {
+		f.Must(os.Rename(filepath.Join(f.Dir, DataName, "next"), filepath.Join(f.Dir, DataName, "large")))
+	} else {
+		f.Vault.Put("large", s.files["large"])
+	}
+	f.Vault.Put("later", Chunks(3*gateChunk/ChunkSize, "later"))
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if r.Header.Get("Range") != "" && path.Base(r.URL.Path) == "later" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			vault.ServeHTTP(w, r)
+		}
+	})
+	p.Get(flags...).Await(`"event":"saved".*\[\[0,`)
+	p.Stop()
+	damaged := 0
+	f.Must(filepath.WalkDir(state.Dir(p.Out), func(name string, _ fs.DirEntry, err error) error {
+		if data, _ := os.ReadFile(name); err == nil && bytes.HasPrefix(data, s.files["large"][:gateChunk]) {
+			data[ChunkSize]++
+			damaged++
+			err = os.WriteFile(name, data, 0)
+		}
+		return err
+	}))
+	f.Vault.Intercept(nil)
+	p.Get(flags...).AwaitExit(0)
+	if sum, err := TreeSum(p.Out); damaged != 1 || sum != f.Vault.Sum() {
+		f.Fatalf("after damage to %d files the copy is wrong (%v)", damaged, err)
+	} else if p.Count("mended from another copy") > 0 {
+		f.Fatalf("the piece was mended from the old version")
 	}
 }
 
