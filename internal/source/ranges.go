@@ -135,11 +135,16 @@ var errUnsized = errors.New("the vault gave no length for a long range; asking f
 // ReadLong makes a single attempt to read n bytes of f from off, into one buffer after another, so that they need not be in memory
 // together. next returns each buffer, and its progress function, once the last is full.
 //
-// ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due.
+// ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due. It makes no attempt that is too long for the Throttle.
 // The caller then reads whatever it still wants with ReadRanges.
 func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64, n int, next func() ([]byte, func(n int))) error {
+	if n > r.longestRequest() {
+		return nil
+	}
 	ctx = r.meterProbes(ctx)
 	if err := r.prepare(wanted, f); err != nil {
+		return err
+	} else if err := r.awaitLimit(wanted, n); err != nil {
 		return err
 	}
 	if err := r.limiter.Acquire(wanted); err != nil {

@@ -109,3 +109,11 @@ func (t *Throttle) Step() int {
 	}
 	return 1 << 30
 }
+
+// Within is how many bytes the present limit lets pass in a time.
+func (t *Throttle) Within(d time.Duration) int {
+	if g := t.gate(); g != nil {
+		return int(min(float64(g.bytesPerSecond)*d.Seconds(), 1<<30))
+	}
+	return 1 << 30
+}

@@ -36,3 +36,27 @@ func TestRepeatsStayWithinTheCreditAndLeaveRoomUnderMaxReads(t *testing.T) {
 		}
 	}
 }
+
+// One of three members may be down, and the other two must then read everything.
+func TestRepeatsKeepToACeilingOfOneCopy(t *testing.T) {
+	s := NewStage(Config(job.Crash, 3, 2, 24))
+	all := s.Job.Layout.Chunks()
+	if ceiling := budget.Ceiling(s.Job); ceiling != all {
+		t.Fatalf("the ceiling is %d of %d chunks, so the test shows nothing", ceiling, all)
+	}
+	for taken := range 3 {
+		p := s.NewPeer(0)
+		p.Start()
+		var spared, repeats int64
+		for i := range taken {
+			p.Offer(i, True)
+			spared += int64(s.Job.Layout.Piece(i).Chunks)
+		}
+		for repeats <= all && p.Budget.Repeat(1) {
+			repeats++
+		}
+		if repeats != spared {
+			t.Errorf("%d chunks were repeated, where other peers have spared this one %d", repeats, spared)
+		}
+	}
+}
