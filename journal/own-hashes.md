@@ -58,6 +58,6 @@ One run had a seal and four had none, and every copy that was shown was exact. I
 
 ## What remains
 
-- An unfinished `get` under the crash rule may mend a damaged piece from the copy that it replaces, on that copy's digest. That is wrong only if the two versions of the piece were made to collide, and the run was restarted.
 - A follower cannot read the vault. So a follower whose repair fails its checksum does not finish, though it publishes no forgery.
-- [read-digest-unchecked-among-liars](bugs/read-digest-unchecked-among-liars.md) is open.
+
+Two more gaps were closed later: [a mend from the copy that is being replaced](bugs/restarted-get-mends-from-old-version.md), and [a digest that only reads show](bugs/read-digest-unchecked-among-liars.md).

@@ -3,15 +3,16 @@ package fleettest
 import (
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // sendDigestsWithReads has the vault give each read, but no HEAD or listing, the digest that published has for the file.
@@ -46,7 +47,7 @@ func TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy(t *testing.T) {
 		"alone":               {peers: 1, chunks: 3},
 		"in a fleet":          {peers: 8, chunks: 3},
 		"reading directly":    {3, 3, []string{"--faults", "byzantine", "--beta", "0.5"}},
-		"where peers may lie": {4, 300, []string{"--faults", "byzantine", "--liars", "0.3"}}, // nobody is told, so each must read some
+		"where peers may lie": {4, 300, []string{"--faults", "byzantine", "--liars", "0.3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, c.peers, func(f *Fleet) {
@@ -70,19 +71,96 @@ func TestADigestThatOnlyReadsShowKeepsDamageOutOfEveryCopy(t *testing.T) {
 	}
 }
 
+// fewLiars has so few readers for each piece that most of twenty members read nothing of a small file.
+var fewLiars = []string{"--faults", "byzantine", "--liars", "0.05", "--linger", "1m"}
+
 func TestADigestThatOnlyReadsShowReachesEveryPeerAmongLiars(t *testing.T) {
 	Run(t, 20, func(f *Fleet) {
 		f.Vault.Put("large", Chunks(1200, "large"))
 		f.Vault.Put("small", Chunks(17, "damaged"))
 		sendDigestsWithReads(f, map[string][]byte{"small": Chunks(17, "sound")})
-		f.Peers.Get("--faults", "byzantine", "--liars", "0.05", "--linger", "1m")
-		var broken error
-		for _, p := range f.Peers {
-			if p.Await(DoneEvent + "|does not match its"); p.Count(DoneEvent) > 0 {
-				broken = errors.Join(broken, fmt.Errorf("%s has published the damaged file", p.Name))
+		nodes := append(f.Followers(2), f.Peers...)
+		nodes.Get(append([]string{"--linger", "5m"}, fewLiars[:4]...)...)
+		for _, p := range nodes {
+			if p.Await(DoneEvent + `|"event":"failed"|does not match its`); p.Count(DoneEvent) > 0 {
+				f.Errorf("%s has published the damaged file", p.Name)
 			}
 		}
-		knownbug.Expect(f.T, "read-digest-unchecked-among-liars", broken)
+	})
+}
+
+func TestARumourOfADigestCostsAMemberOneChunkAndAFollowerNone(t *testing.T) {
+	Run(t, 20, func(f *Fleet) {
+		f.Vault.Put("large", Chunks(1200, "large"))
+		f.Vault.Put("small", Chunks(17, "small"))
+		var mu sync.Mutex
+		samples := map[string]int{}
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			var from, to int
+			reader, _, _ := r.BasicAuth()
+			if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to); n == 2 && path.Base(r.URL.Path) == "small" {
+				mu.Lock()
+				if from == to { // to the others the rumour is false, as a liar's would be
+					samples[reader]++
+				} else {
+					sum := sha256.Sum256(Chunks(17, "small"))
+					w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
+				}
+				mu.Unlock()
+			}
+			vault.ServeHTTP(w, r)
+		})
+		followers := f.Followers(2)
+		nodes := append(f.Peers[:20:20], followers...)
+		nodes.Get(fewLiars...)
+		nodes.AwaitDone()
+		mu.Lock()
+		defer mu.Unlock()
+		if most := slices.Max(append(slices.Collect(maps.Values(samples)), 0)); most != 1 {
+			f.Errorf("the members asked so often: %v", samples)
+		}
+		bill := f.Vault.TakeBill()
+		for _, p := range followers {
+			if read := bill.ByReader[p.Name]; read > 0 {
+				f.Errorf("%s has read %d chunks", p.Name, read)
+			}
+		}
+	})
+}
+
+// The member has every piece, and meets nobody who could tell it again.
+func TestARumourOfADigestOutlastsTheRunThatHeardIt(t *testing.T) {
+	Run(t, 20, func(f *Fleet) {
+		f.Vault.Put("large", Chunks(1200, "large"))
+		f.Vault.Put("small", Chunks(17, "damaged"))
+		var asking atomic.Pointer[string]
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			var from, to int
+			if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to); n == 2 && path.Base(r.URL.Path) == "small" {
+				if reader, _, _ := r.BasicAuth(); from == to {
+					asking.Store(&reader)
+					w.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				sum := sha256.Sum256(Chunks(17, "sound"))
+				w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
+			}
+			vault.ServeHTTP(w, r)
+		})
+		f.Peers.Get(fewLiars...)
+		if !Until(func() bool { return asking.Load() != nil }) {
+			f.Fatalf("no member asks for the digest")
+		}
+		name := *asking.Load()
+		for _, p := range f.Peers {
+			p.Stop()
+		}
+		sendDigestsWithReads(f, map[string][]byte{"small": Chunks(17, "sound")})
+		p := f.Peers[slices.IndexFunc(f.Peers, func(p *Peer) bool { return p.Name == name })]
+		p.Get(fewLiars...)
+		if p.Await(DoneEvent + `|"event":"waiting"`); p.Count(DoneEvent) > 0 {
+			f.Errorf("%s has published the damaged file", p.Name)
+		}
 	})
 }
 

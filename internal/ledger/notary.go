@@ -69,7 +69,11 @@ func (n *Notary) signed(signer int, digest dataset.Hash, s wire.Signature) bool 
 func (n *Notary) Digest(c *wire.Claims) dataset.Hash {
 	body := binary.BigEndian.AppendUint32(make([]byte, 0, 4+36*len(c.Claims)), uint32(c.Seq))
 	for _, claim := range c.Claims {
-		body = append(binary.BigEndian.AppendUint32(body, uint32(claim.Piece)), claim.Root[:]...)
+		piece := uint32(claim.Piece)
+		if claim.Digested {
+			piece |= 1 << 31 // which no piece's number has
+		}
+		body = append(binary.BigEndian.AppendUint32(body, piece), claim.Root[:]...)
 	}
 	return n.digest('c', c.Signer, body)
 }

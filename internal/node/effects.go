@@ -115,9 +115,9 @@ func (n *Node) start(effect step.Effect) {
 	case step.Record:
 		n.remember(e)
 	case step.Complete:
-		if n.peerSums.needless = true; !n.restartsForDigests() {
-			n.workers.Go(n.finish)
-		}
+		n.completed()
+	case step.DigestRumoured:
+		n.hearRumour(e.Piece)
 	case step.Flush:
 		n.workers.Go(n.flush)
 	case step.FleetDone:

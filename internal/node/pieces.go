@@ -44,6 +44,8 @@ type Reads interface {
 	CancelPiece(piece int)
 	StartChunk(chunk int64)
 	CancelChunk(chunk int64)
+	// Sample is the exception: it waits while it reads one byte of a piece, for the sake of the answer's headers.
+	Sample(ctx context.Context, piece int) error
 
 	Count() int64
 	Arrivals() int64
@@ -60,7 +62,7 @@ func (n *Node) openPipeline() {
 	c := &n.cfg
 	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: source.WatchDigests(c.Source, n.sawDigest), Out: c.Out, Log: c.Log,
 		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice, RefusePlaintext: !c.ReadTwice && !c.Policy.ReadOnce,
-		Rehash: c.Rehash, Scrub: c.Scrub, Checks: c.Checks, Vacant: c.Vacant, AwaitPeers: c.AwaitPeers}, n.depot, n.sums, pipelineHost{n})
+		Rehash: c.Rehash, Scrub: c.Scrub, Checks: c.Checks, Vacant: c.Vacant, AwaitPeers: c.AwaitPeers, MaySample: n.maySample}, n.depot, n.sums, pipelineHost{n})
 }
 
 // pipelineHost is the node as a pipeline.Host.
@@ -69,7 +71,7 @@ type pipelineHost struct{ *Node }
 func (h pipelineHost) Step(e step.Event)    { h.step(e) }
 func (h pipelineHost) Stop(err error)       { h.stop(err) }
 func (h pipelineHost) Report(e event.Event) { h.report(e) }
-func (h pipelineHost) SaveNotes()           { h.saveDigests(); h.saveOwnVault(); h.saveInPlaceNotes() }
+func (h pipelineHost) SaveNotes()           { h.saveOwnVault(); h.saveInPlaceNotes() }
 func (h pipelineHost) Republish()           { h.finish() }
 
 func (h pipelineHost) Repeat(chunks int, waited time.Duration) bool {

@@ -52,6 +52,8 @@ type Config struct {
 	// AwaitPeers, if not nil, is called when the vault no longer has the version of a piece. It returns
 	// once wanted ends, as when a peer has sent the piece, or else when it is time to fail for that change.
 	AwaitPeers func(wanted context.Context)
+	// MaySample, if not nil, reports whether Vault.Sample may yet be called for a piece. It may take the node's lock.
+	MaySample func(piece int) bool
 }
 
 // A Host is the node that a pipeline works for. Its methods may take the node's lock, so

@@ -60,6 +60,20 @@ func (c *coder) flag(v *bool) {
 	}
 }
 
+// flags codes two flags in one byte. If the second is false, that is the form of the first alone, which stored claims may have.
+func (c *coder) flags(first, second *bool) {
+	n := 0
+	if *first {
+		n |= 1
+	}
+	if *second {
+		n |= 2
+	}
+	if number(c, &n, 3); c.reading {
+		*first, *second = n&1 != 0, n&2 != 0
+	}
+}
+
 func (c *coder) fixed(b []byte) {
 	switch {
 	case !c.reading:

@@ -33,7 +33,7 @@ func examples() []Message {
 		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")},
 		&Done{Job: hash, Finished: true, Farewells: []Farewell{{Peer: 700, Contents: hash, Signature: Signature{1}}}}, &Done{Release: true, Missed: []int{1}, Excused: []int{2, 3}, Successor: true},
 		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
-		&Answer{Holdings: []Holding{{7, hash, true}, {2, hash, false}}, Misfits: []int{4}},
+		&Answer{Holdings: []Holding{{7, hash, true, false}, {2, hash, false, true}}, Misfits: []int{4}},
 	}
 }
 

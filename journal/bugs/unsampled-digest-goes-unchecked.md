@@ -22,7 +22,7 @@ tells another restarts the job at once. That would restart the whole fleet for e
 is noted before the next sync, and passed to every link ahead of the file's pieces, and each peer restarts once, when it has every piece.
 Eight peers with twenty such files each began twice, and the fleet read each chunk once.
 
-**Where peers may lie,** nobody is told, since a false digest would fail honest peers. Only the file's readers check it there. For the
-others the file has no checksum, which is assumption A1. `mete seal` reads each file whole, and holds it to a digest that comes with its first bytes.
+**Where peers may lie,** nobody is told the digest, since a false one would fail honest peers. [A later mend](read-digest-unchecked-among-liars.md)
+has the others ask the vault. `mete seal` reads each file whole, and holds it to a digest that comes with its first bytes.
 
 **Tests.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web, and digests_test.go in internal/fleettest.
