@@ -62,6 +62,29 @@ func TestAPrepareThatWasCutShortEndsBeforeItRunsAgain(t *testing.T) {
 	k.expect("runs", "()()")
 }
 
+func TestPrepareRunsAgainWithoutWhatAFailedRunHasWritten(t *testing.T) {
+	for name, c := range map[string]struct{ ending, logged string }{
+		"rejected": {"exit 1", `"rejected"`},
+		"killed":   {"echo begun; sleep 600", "begun\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeeper(t, "--delete-foreign=false", "--local", "own/kept", "--prepare", `[ -e mended ]; failing=$?; cd "$1"; grep -q B db || exit 0
+				mkdir index own/new && printf + >> own/kept || exit
+				[ $failing = 0 ] || { `+c.ending+`; }`)
+			p := k.agent()
+			p.await(t, `"switched"`, 1)
+			k.shell("cd out/p0/current && mkdir own && printf k > own/kept")
+			k.publish("B")
+			p.await(t, c.logged, 1)
+			p.kill()
+			k.shell("touch mended; cd out/p0/versions/0002-* && printf n > notes && printf m > index/notes")
+			k.agent().await(t, `"switched"`, 1)
+			k.expect("out/p0/current/own/kept", "k+")
+			k.shell("cd out/p0/versions/0002-*.set-aside-1 && grep -q n notes && grep -q m index/notes && test -d own/new")
+		})
+	}
+}
+
 func TestAFailedHookShowsInTheStatus(t *testing.T) {
 	k := newKeeper(t, "--hook", `grep -q B "$1/db"`)
 	k.agent().await(t, "the hook failed", 1)

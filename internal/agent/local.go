@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,13 +89,15 @@ func releasedIn(files []dataset.File) func(name string) bool {
 	return func(name string) bool { return index.Has(name[1:]) || index.HasBelow(name[1:]) }
 }
 
-// carryLocal copies the local files into a version that is about to be prepared.
-func (a *agent) carryLocal(to version) error {
-	trip, err := a.trip(a.versions.localSource(to), to)
-	if trip != nil {
-		err = trip.Begin()
+// carryLocal copies the local files into a version that is about to be prepared, in place of whatever an earlier try has left.
+func (t *target) carryLocal(ctx context.Context, to version) error {
+	trip, err := t.trip(t.versions.localSource(to), to)
+	if err != nil {
+		return cannotCarry(err)
+	} else if err := t.clearLeftovers(ctx, to, trip); err != nil || trip == nil {
+		return err
 	}
-	return cannotCarry(err)
+	return cannotCarry(trip.Begin())
 }
 
 // catchUpLocal comes before a switch, since a node may wait for days after carryLocal, in a roll-out.

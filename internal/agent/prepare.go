@@ -147,7 +147,7 @@ type rejection struct {
 func (r *rejection) Error() string { return r.why }
 
 // prepare readies a version unless it has passed already. If the command fails, the error is a *rejection.
-func (t *target) prepare(ctx context.Context, v version) error {
+func (t *target) prepare(ctx context.Context, v version) (err error) {
 	if t.PrepareCommand != "" && t.versions.untested(v) {
 		if err := t.versions.unprepare(v, true); err != nil {
 			return err
@@ -163,10 +163,18 @@ func (t *target) prepare(ctx context.Context, v version) error {
 		return r // the job is done again after a repair, which the command itself may have made necessary
 	}
 	defer t.finishing.preparing.begin()(ctx)
-	if err := t.carryLocal(v); err != nil {
+	if err := t.carryLocal(ctx, v); err != nil {
 		return err
 	}
 	if t.PrepareCommand != "" {
+		if err := t.noteBeforeRun(v); err != nil {
+			return err
+		}
+		defer func() {
+			if disk.Full(err) && !t.versions.prepared(v) {
+				t.deleteOutput(v)
+			}
+		}()
 		if why, err := t.runPrepare(ctx, v); err != nil {
 			return err
 		} else if why != "" {
@@ -182,8 +190,11 @@ func (t *target) prepare(ctx context.Context, v version) error {
 	}
 	if err := t.saveLocal(v); err != nil {
 		return err
+	} else if err := t.versions.setPrepared(v, true); err != nil {
+		return err
 	}
-	return t.versions.setPrepared(v, true)
+	_ = beforeRunNote.Remove(t.versions.path(v)) // it counts only while the version is marked
+	return nil
 }
 
 // runPrepare runs the command, and returns why the version is rejected, or "".

@@ -1,0 +1,185 @@
+package agent
+
+// This file takes out of a version what a failed run of --prepare has left there. The next run would otherwise
+// stumble on those files, as mkdir does, or take a cut one for finished, as make does.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"mete/internal/carry"
+	"mete/internal/disk"
+	"mete/internal/state"
+	"mete/internal/store"
+)
+
+// beforeRun is a note of what a version held beside its release when --prepare began, by the names of a work. It stays until the version has passed.
+const beforeRun state.Name = "note-before-prepare"
+
+var beforeRunNote = state.Gob[map[string]outline](beforeRun)
+
+// An outline changes when an entry is written, but not with its permissions. That of a folder does not change with the folder's content.
+type outline struct {
+	Type           fs.FileMode
+	Size, Modified int64
+}
+
+func outlineOf(info disk.Info) outline {
+	if info.Type.IsDir() {
+		return outline{Type: info.Type}
+	}
+	return outline{info.Type, info.Size, info.Modified}
+}
+
+// extras are the entries of a version, at any depth, that are not its release's. Mounts are left out.
+type extras struct {
+	state.Folder
+	entries map[string]disk.Info
+}
+
+func (a *agent) extrasOf(v version) (extras, error) {
+	folder, err1 := state.FolderOf(nil, a.versions.path(v))
+	tops, err2 := a.hook.survey(v)
+	if err := cmp.Or(err1, err2); err != nil {
+		return extras{}, err
+	}
+	e := extras{folder, map[string]disk.Info{}}
+	for queue := tops.names; len(queue) > 0; queue = queue[1:] {
+		var below []string
+		info, err := e.FS.Stat(e.Out + queue[0])
+		if err == nil && !info.Mount {
+			if e.entries[queue[0]] = info; info.Type.IsDir() {
+				below, err = e.FS.ReadDir(e.Out + queue[0])
+			}
+		}
+		if unlessOutOfReach(err) != nil {
+			return extras{}, err
+		}
+		for _, name := range below {
+			queue = append(queue, queue[0]+"/"+name)
+		}
+	}
+	return e, nil
+}
+
+// noteBeforeRun comes just before --prepare is started.
+func (a *agent) noteBeforeRun(v version) error {
+	e, err := a.extrasOf(v)
+	if err != nil {
+		return err
+	}
+	before := map[string]outline{}
+	for name, info := range e.entries {
+		before[name] = outlineOf(info)
+	}
+	return disk.Explain(beforeRunNote.WriteIn(e.Folder, before))
+}
+
+// deleteOutput deletes the entries that were made during a run which has just found the disk full, since they hold the room that the next run needs.
+// It spares those that were only moved there, or are another user's. Whatever stays is set aside before the next run.
+func (a *agent) deleteOutput(v version) {
+	e, err1 := a.extrasOf(v)
+	before, err2 := beforeRunNote.Read(a.versions.path(v))
+	began, err3 := disk.OS.Stat(e.Path(beforeRun))
+	if cmp.Or(err1, err2, err3) != nil {
+		return
+	}
+	changed := map[string]bool{}
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(e.entries))) { // a folder comes after its content
+		info, dir := e.entries[name], filepath.Dir(e.Out+name)
+		if _, old := before[name]; !old && cmp.Or(info.Born, info.Changed) >= began.Modified && (info.Owner == began.Owner || began.Owner == 0) { // root's tar keeps an archive's owners
+			restore := e.FS.Unprotect(dir)
+			_ = e.FS.Remove(e.Out + name)
+			restore()
+			changed[dir] = true
+		}
+	}
+	_ = e.sync(changed) // or else a power cut may bring them back, while the note is still there
+}
+
+// clearLeftovers sets aside whatever was made or changed in a version since a run of --prepare began that did not pass. The operator may have put it there since.
+// It leaves the copies of the carried files, which are about to be made anew.
+func (t *target) clearLeftovers(ctx context.Context, v version, trip *carry.Trip) error {
+	before, err := beforeRunNote.Read(t.versions.path(v))
+	if disk.Missing(err) { // if the note is damaged, everything counts as new
+		return nil
+	}
+	awaitEarlierHook(ctx, prepareLock, t.versions.locked(), t.Log) // a run that was stopped may still be writing
+	e, err := t.extrasOf(v)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return err
+	}
+	for _, name := range cmp.Or(trip, new(carry.Trip)).Names {
+		if _, old := before[name]; old && !e.entries[name].Type.IsDir() {
+			delete(e.entries, name)
+		}
+	}
+	maps.DeleteFunc(e.entries, func(name string, info disk.Info) bool {
+		was, old := before[name]
+		return old && was == outlineOf(info)
+	})
+	tops := slices.DeleteFunc(slices.Sorted(maps.Keys(e.entries)), func(name string) bool {
+		_, goesWithFolder := e.entries[filepath.Dir(name)]
+		return goesWithFolder
+	})
+	if err := e.takeOut(tops, t.policy); err != nil {
+		return fmt.Errorf("cannot set aside what an earlier run of --prepare has left: %w", disk.Explain(err))
+	}
+	return nil
+}
+
+// takeOut durably moves some entries into a new, private folder beside the version, or deletes them if the policy says so.
+func (e extras) takeOut(names []string, p store.Policy) (err error) {
+	aside, moved, changed := "", []string(nil), map[string]bool{}
+	move := func(name string) error {
+		from, below := e.Out+name, name[1:]
+		if name[0] != '/' { // it lies beside a single file
+			below = filepath.Base(e.Out) + name
+		}
+		changed[filepath.Dir(from)] = true
+		defer e.FS.Unprotect(filepath.Dir(from))()
+		if p.DeleteForeign && disk.RemoveAll(e.FS, from) == nil {
+			return nil
+		}
+		for n := 1; aside == ""; n++ {
+			free := state.Sibling(e.Out, "", fmt.Sprint(store.AsideInfix, n))
+			if _, exists, err := disk.Stat(e.FS, free); exists {
+				continue
+			} else if err = cmp.Or(err, e.FS.Private(free)); err != nil {
+				return err
+			}
+			aside = free
+		}
+		to := filepath.Join(aside, below)
+		for dir := to; dir != filepath.Dir(aside); changed[dir] = true {
+			dir = filepath.Dir(dir)
+		}
+		defer e.FS.Unprotect(from)()
+		err := cmp.Or(disk.MakeFolders(e.FS, aside, filepath.Dir(to)), e.FS.Move(from, to))
+		if err == nil {
+			moved = append(moved, below)
+		}
+		return err
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = move(names[i])
+	}
+	if moved == nil && aside != "" {
+		_ = e.FS.Remove(aside) // an empty one does no harm
+	} else if moved != nil && p.SetAside != nil {
+		p.SetAside(aside, moved)
+	}
+	return cmp.Or(err, e.sync(changed))
+}
+
+func (e extras) sync(folders map[string]bool) (err error) {
+	for dir := range folders {
+		err = cmp.Or(err, unlessOutOfReach(e.FS.SyncDir(dir)))
+	}
+	return err
+}
