@@ -55,10 +55,15 @@ func (d disk) open(name string, fresh bool) (*Object, error) {
 		o.Version, o.ReaderAt = folder.ETag("gone", f.Version), failing{err}
 	case err != nil:
 		f.Close()
-		return nil, err
+		return nil, unhashed{err}
 	}
 	return o, nil
 }
+
+// unhashed is the error of a file that can be opened, but not read to its end.
+type unhashed struct{ error }
+
+func (u unhashed) Unwrap() error { return u.error }
 
 // identify gives an object a version that follows its bytes, unless its change time does so for good.
 func (d disk) identify(o *Object, f *folder.File, fresh bool) (err error) {
@@ -104,11 +109,11 @@ func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
 }
 
 // describeByBytes replaces a listed file's description with the one that Open gives.
-// A file that is gone, or that the vault may not read, keeps a version that no read will match.
+// A file that is gone, that the vault may not read, or that has a bad block keeps a version that no read will match.
 func (d disk) describeByBytes(f *dataset.File) error {
 	f.Dated = false
 	o, err := d.Open(f.Name)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.As(err, new(unhashed)) {
 		return nil
 	} else if err != nil {
 		return err

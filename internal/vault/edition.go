@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"runtime"
@@ -22,12 +23,13 @@ type editions struct {
 	mu      sync.Mutex
 	byName  map[xxh3.Uint128]edition
 	hashing map[xxh3.Uint128]chan struct{} // by name; closed when that hash has ended
+	sumOf   func(*folder.File) (uint64, error)
 }
 
 type edition struct{ stamp, sum uint64 }
 
 func newEditions() *editions {
-	return &editions{byName: map[xxh3.Uint128]edition{}, hashing: map[xxh3.Uint128]chan struct{}{}}
+	return &editions{byName: map[xxh3.Uint128]edition{}, hashing: map[xxh3.Uint128]chan struct{}{}, sumOf: sumOf}
 }
 
 // known returns the complete version of a file, if it has been hashed as it stands, in this mount.
@@ -51,7 +53,7 @@ func (e *editions) of(f *folder.File, mount uint64) (string, error) {
 	if version, ok := e.known(f.File, mount); ok {
 		return version, nil
 	}
-	sum, err := sumOf(f)
+	sum, err := e.sumOf(f)
 	if err != nil {
 		return "", err
 	}
@@ -88,9 +90,9 @@ var emptySegment = sync.OnceValue(func() uint64 { return xxh3.Hash(make([]byte, 
 func sumOf(f *folder.File) (uint64, error) {
 	f.Protect()
 	sums := make([]byte, (f.Size+segmentBytes-1)/segmentBytes*8)
-	var workers errgroup.Group
+	workers, failed := errgroup.WithContext(context.Background())
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for n := range int64(len(sums) / 8) {
+	for n := int64(0); n < int64(len(sums)/8) && failed.Err() == nil; n++ {
 		workers.Go(func() error {
 			sum, err := sumOfSegment(f, n*segmentBytes, min((n+1)*segmentBytes, f.Size))
 			binary.BigEndian.PutUint64(sums[n*8:], sum)

@@ -3,6 +3,7 @@ package vault
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"mete/internal/dataset"
@@ -64,5 +65,32 @@ func TestAVaultOnALocalDiskListsAndServesVersionsWithTheirHashes(t *testing.T) {
 		if files[0].Version != served || served == byTimes.Version {
 			t.Errorf("the file's times give %s, and it is listed as %s and served as %s", byTimes.Version, files[0].Version, served)
 		}
+	}
+}
+
+func TestABadBlockSpoilsOnlyItsOwnFile(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"bad", "sound"} {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(name), 0o644))
+	}
+	data, err := OnDisk(dir)
+	must(t, err)
+	byTimes, err := data.(disk).Root.Open("bad")
+	must(t, err)
+	defer byTimes.Close()
+	if data.(disk).Mount().ID == 0 || byTimes.Dated {
+		t.Skip("this is no local disk whose change times are believed")
+	}
+	data.(disk).editions.sumOf = func(f *folder.File) (uint64, error) {
+		if f.Name == "bad" {
+			return 0, syscall.EIO
+		}
+		return sumOf(f)
+	}
+	files, err := Files(data)
+	must(t, err)
+	v := newVault(t, Config{Data: data})
+	if len(files) != 2 || get(t, v, "/sound", "r").Header().Get("ETag") != files[1].Version || get(t, v, "/bad", "r").Code < 500 {
+		t.Errorf("the vault lists %v, and should serve only the sound one", files)
 	}
 }
