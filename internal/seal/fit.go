@@ -89,7 +89,8 @@ func (t *Trailer) madeFor(listed []dataset.File, file dataset.File) bool {
 	// Data and seal may move together. But if a redirect leads only the data
 	// elsewhere, equal versions mean nothing.
 	// A seal that was made by the path, or through a vault of an earlier release, has the versions without the hashes that 'mete vault' adds.
-	fits := t.footer.Versions == Versions(listed) || t.footer.Versions == versionsAs(listed, dataset.WithoutSum)
+	versions := Versions(listed)
+	fits := t.footer.Versions == versions || bytes.Equal(t.index.Unsummed, versions[:]) || t.footer.Versions == versionsAs(listed, dataset.WithoutSum)
 	return fits && (bytes.Equal(t.index.Objects, hashObjects(listed)) || beside(listed, file))
 }
 

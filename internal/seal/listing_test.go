@@ -212,3 +212,24 @@ func entriesIn(listing []byte) (entries []Entry, err error) {
 	}
 	return entries, err
 }
+
+func TestASealFitsTheSameFolderByItsPathAndThroughAVault(t *testing.T) {
+	t.Parallel()
+	listed := func(sum uint64) []dataset.File {
+		files := slices.Clone(tree)
+		for n := range files {
+			if files[n].Version = `"aaaaaaaaaaaaaaaaaaaaaaaa"`; sum != 0 {
+				files[n].Version = dataset.WithSum(files[n].Version, sum<<16)
+			}
+		}
+		return files
+	}
+	for made := range uint64(2) {
+		seal := write(t, Subject{Listed: listed(made), ChunkSize: 50, PieceChunks: 2})
+		for now := range uint64(3) {
+			if _, _, err := read(t, seal, 50, listed(now)); (err == nil) != (made == 0 || now <= made) {
+				t.Errorf("made with the sum %d, and listed with %d: %v", made, now, err)
+			}
+		}
+	}
+}
