@@ -85,7 +85,8 @@ func (j *Judge) tiesToVersion(file int, f Fact) bool {
 // that hash proves nothing about bytes from any place.
 func (j *Judge) Stale(file int, f Fact) bool {
 	was, is := f.File, &j.job.Files[file]
-	return was.Name == is.Name && was.Size == is.Size && !j.Related(file, f) && (was.Checksum.Known() && was.Checksum == is.Checksum || j.Rewritten(file, f))
+	lengthened := was.Version != is.Version && was.Version == dataset.WithoutSum(is.Version) // by an upgrade of 'mete vault'
+	return was.Name == is.Name && was.Size == is.Size && !lengthened && !j.Related(file, f) && (was.Checksum.Known() && was.Checksum == is.Checksum || j.Rewritten(file, f))
 }
 
 // madeBySeal reports whether a fact's version comes from a seal that was made without the vault. It can be compared with no other.

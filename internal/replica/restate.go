@@ -3,14 +3,18 @@ package replica
 import (
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/facts"
 )
 
 // restateAll returns those of a file's facts that the job knows by other names, under those names.
 func (b *fileImport) restateAll(all []facts.Fact) (restated []facts.Fact) {
 	latest, listed, owner := b.is.Version, int64(0), b.policy.Self
+	unsummed := dataset.WithoutSum(b.is.Version)
 	for _, f := range all {
-		if f.File.Name == b.is.Name && f.File.Version != b.is.Version && f.Why.Listed >= listed {
+		// Where today's name begins with the former one, a version that begins otherwise cannot be what that stood for.
+		rival := unsummed == b.is.Version || dataset.WithoutSum(f.File.Version) == unsummed || b.is.Dated
+		if f.File.Name == b.is.Name && f.File.Version != b.is.Version && rival && f.Why.Listed >= listed {
 			latest, listed = f.File.Version, f.Why.Listed
 		}
 		if r := f.Why.Reader; r != facts.FirstOwner && r.Name != "" && r.Name != owner.Name {

@@ -72,3 +72,19 @@ func TestARecordWithNoTimesOfWritingKeepsWhatIsOlderAndSummed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerVersionIsEndedOnlyByOneThatLengthensIt(t *testing.T) {
+	t.Parallel()
+	const former, withdrawn = `"aaaaaaaaaaaaaaaaaaaaaaaa"`, `"bbbbbbbbbbbbbbbbbbbbbbbb"`
+	policy := depot.Policy{FormerVersion: func(f dataset.File) string { return dataset.WithoutSum(f.Version) }}
+	as := func(version string) *job.Job {
+		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version = version })
+	}
+	for between, want := range map[string]int64{withdrawn: 1000, dataset.WithSum(withdrawn, 1<<20): 1000, dataset.WithSum(former, 1<<20): 0} {
+		first, second := save(t, as(former), 10, true), save(t, as(between), 10, true)
+		imported, err := takeUp(t.Context(), t.TempDir()+"/out", as(dataset.WithSum(former, 2<<20)), policy, []*Replica{open(t, second), open(t, first)})
+		if check(t, err); imported.Bytes != want {
+			t.Errorf("after %s, %d bytes are reused, not %d", between, imported.Bytes, want)
+		}
+	}
+}
