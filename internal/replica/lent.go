@@ -339,8 +339,8 @@ func (t *taking) proveLent(ctx context.Context, f disk.File, buf []byte) (roots 
 // addLent adds the lent files to what a sealed job can find by its seal's roots. It hashes each of them.
 func (h *importer) addLent(ctx context.Context, e *earlier) {
 	all, stale := slices.Collect(maps.Keys(h.lent.files)), map[int64]bool{}
-	for file := range h.known.stale.All() { // whose old bytes the seal may still list
-		stale[h.job.Files[file].Size] = true
+	for file := range h.known.stale.All() { // a store's hashes of the parts may still list such a file's old bytes, unlike a publisher's seal
+		stale[h.job.Files[file].Size] = h.job.PartSize != 0
 	}
 	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
 		if info, there, _ := presentIn(fsys, all[n].path()); there && !stale[info.Size] {

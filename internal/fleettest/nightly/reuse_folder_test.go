@@ -121,3 +121,29 @@ func TestAnAgentsDatasetsLendEachOtherFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestATouchedFileKeepsNoOtherFromBeingLentUnderASeal(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		var sums []byte
+		put := func(name string) {
+			f.Vault.Put(name, Chunks(60, name))
+			f.WriteFile("rsync/"+name, Chunks(60, name))
+			sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(Chunks(60, name)), name)
+		}
+		sync := func(flags ...string) {
+			seal := filepath.Join(f.Dir, "data.seal")
+			f.Mete("seal", f.Peers[0].URL(), "--from", filepath.Join(f.Dir, DataName), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "1")
+			f.Vault.TakeBill()
+			f.Peers.Get(append(flags, "--seal", seal, "--checksums", f.WriteFile("SUMS", sums))...)
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
+		}
+		put("touched")
+		sync()
+		f.Vault.Put("touched", Chunks(60, "touched"))
+		put("new")
+		if sync("--reuse", filepath.Join(f.Dir, "rsync")); f.Vault.TakeBill().ByFile["new"] > 0 {
+			f.Error("a file that --reuse has was read from the vault")
+		}
+	})
+}
