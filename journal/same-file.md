@@ -18,9 +18,11 @@ in each mount namespace, and systemd gives a service a new one at each start.
 
 The new ETag begins with the old one. So a node knows what it saved under e4c7020e's ETags with no request, and seals that have the old ETags still fit.
 Such a seal cannot show an edit that a power cut has hidden, until it is made again through the vault.
+That is why the first `mete seal URL --reuse` after the upgrade reads every file: old hashes under the new ETags would vouch for such an edit's old bytes for good.
 
 A path keeps its versions, since a server and its NFS clients must agree on them, and so must a seal. The mount is instead part of each fact's evidence.
-A fact of an earlier release has none, and counts if it was gained since the machine started.
+A fact of an earlier release has none, and counts if it was gained since the machine started, and only in the first mount that a later run notes in the log.
+One such note was chosen over restating each fact, which would write the log anew and leave the old facts in kept versions.
 
 **Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes. On four cores the first listing of a cached file of 2 GB took 0.66 s and not 0.001 s, and that of 50,000 small files 0.35 s as before (one run each).
 A `get` or an agent whose source is a path on a local disk, with no seal, reads it all again after a restart of the machine. The first publish after a restart reads every file.
@@ -30,9 +32,10 @@ A `get` or an agent whose source is a path on a local disk, with no seal, reads 
 ## Bytes that only a hash has led to
 
 A list of checksums can be older than the files. Bytes that are taken from another name or folder because they have the listed hash are therefore not known to be those of the file's version.
-Such a job is marked, the mark reaches its neighbours ahead of any piece, and its facts count only beside a hash or a seal. Its own reads count as before.
+Such a file is marked, the mark reaches the node's neighbours ahead of any piece, and the file's facts count only beside a hash or a seal. A node's own reads count as before.
 
-A mark for each file would cost less when the list is dropped, but a rename of a million files would then send a million marks to each neighbour.
+A mark for each file would have a rename of a million files send a million marks to each neighbour. One mark for the whole job [never ended](bugs/one-rename-taints-later-syncs.md).
+So the names share 1,024 marks. After a rename of thousands of files, a sync that drops the list still fetches nearly all that its node had from peers since.
 
 ## No guesses where roots will do
 

@@ -11,7 +11,7 @@ type Mount struct {
 }
 
 // Covers reports whether a version that was listed at some time, in the mount with some ID, means the same in this one.
-// The ID is zero in the records of earlier releases.
+// The ID is zero in the records of earlier releases. See facts.FirstMounted for what else bounds those.
 func (m Mount) Covers(id uint64, listed int64) bool {
 	return m.ID == 0 || id == m.ID || id == 0 && listed >= m.Booted
 }

@@ -2,8 +2,12 @@ package depot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
 	"mete/internal/facts"
@@ -15,17 +19,39 @@ import (
 
 // Marks are the ways in which all of a job's evidence is weaker than its terms say.
 type Marks struct {
-	Exposed bool // some peer may have read pieces only once, over a path that it distrusts
-	Guessed bool // some peer has taken pieces from another file, version or folder, on the word of their checksum alone
-	Risky   bool // this peer has taken pieces from quorums that rested on the reader orders
-	Open    bool // some peer may have taken pieces on the word of a node that is on no roster
+	Exposed bool  // some peer may have read pieces only once, over a path that it distrusts
+	Guessed Names // some peer has taken pieces of these files from another file, version or folder, on the word of their checksum alone
+	Risky   bool  // this peer has taken pieces from quorums that rested on the reader orders
+	Open    bool  // some peer may have taken pieces on the word of a node that is on no roster
 }
 
-func (m *Marks) flags() []*bool { return []*bool{&m.Exposed, &m.Guessed, &m.Risky, &m.Open} }
+// Names is a set of files' names in a fixed size. For each name that is added, it also has one in 1,024 of all others.
+// Peers send it to each other, and journals hold it, so a name's place never changes.
+type Names [32]uint32
+
+// NamesOf returns the set that has one name.
+func NamesOf(name string) (s Names) {
+	place := xxh3.HashString(name)
+	s[place/32%uint64(len(s))] = 1 << (place % 32)
+	return s
+}
+
+// Has reports whether a name may have been added.
+func (s Names) Has(name string) bool { return s != Names{} && s.or(NamesOf(name)) == s }
+
+func (s Names) or(other Names) Names {
+	for n := range s {
+		s[n] |= other[n]
+	}
+	return s
+}
+
+// flags are the marks as a record has them. guessed says that Guessed is not empty, and follows them.
+func (m *Marks) flags(guessed *bool) []*bool { return []*bool{&m.Exposed, guessed, &m.Risky, &m.Open} }
 
 // Or returns the marks that either has.
 func (m Marks) Or(other Marks) Marks {
-	return Marks{m.Exposed || other.Exposed, m.Guessed || other.Guessed, m.Risky || other.Risky, m.Open || other.Open}
+	return Marks{m.Exposed || other.Exposed, m.Guessed.or(other.Guessed), m.Risky || other.Risky, m.Open || other.Open}
 }
 
 // A Judgement names the terms for which a journal's pieces were judged.
@@ -33,7 +59,7 @@ type Judgement dataset.Hash
 
 // JudgementOf returns the terms of a run. They cover all that a verdict depends on and that the job's ID leaves out, and the numbers of the files.
 func JudgementOf(j *job.Job, p Policy, retractions []facts.Retraction) Judgement {
-	t := p.Terms()
+	t := p.Terms().For(j)
 	if t.Mirror {
 		t.Host = ""
 	}
@@ -57,10 +83,14 @@ func JudgementOf(j *job.Job, p Policy, retractions []facts.Retraction) Judgement
 // NoteJudged records the terms for which a store's pieces have been judged, with the job's marks. It is durable no later than any piece that follows.
 func NoteJudged(s *store.Store, terms Judgement, m Marks) {
 	record := append([]byte{judgedRecord}, terms[:]...)
-	for _, flag := range m.flags() {
+	guessed := m.Guessed != Names{}
+	for _, flag := range m.flags(&guessed) {
 		if record = append(record, 0); *flag {
 			record[len(record)-1] = 1
 		}
+	}
+	if guessed {
+		record, _ = binary.Append(record, binary.BigEndian, m.Guessed)
 	}
 	s.Append(record)
 }
@@ -69,10 +99,19 @@ func NoteJudged(s *store.Store, terms Judgement, m Marks) {
 func Judged(records [][]byte) (terms Judgement, m Marks) {
 	for _, record := range records {
 		if rest, ok := bytes.CutPrefix(record, []byte{judgedRecord}); ok && len(rest) > len(terms) {
-			terms = Judgement(rest)
-			for n, flag := range m.flags() {
-				*flag = *flag || len(terms)+n < len(rest) && rest[len(terms)+n] != 0 // an earlier release had fewer
+			terms, rest = Judgement(rest), rest[len(terms):]
+			guessed := false
+			flags := m.flags(&guessed)
+			for n, flag := range flags {
+				*flag = *flag || n < len(rest) && rest[n] != 0 // an earlier release had fewer
 			}
+			var names Names
+			if _, err := binary.Decode(rest[min(len(flags), len(rest)):], binary.BigEndian, &names); err != nil && guessed { // and named no files
+				for n := range names {
+					names[n] = math.MaxUint32
+				}
+			}
+			m.Guessed = m.Guessed.or(names)
 		}
 	}
 	return terms, m

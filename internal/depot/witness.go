@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/facts"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
@@ -52,6 +53,8 @@ func (d *Depot) Witness(p Policy) (err error) {
 	w := &d.witness
 	if w.log, err = facts.Open(d.Folder()); err != nil {
 		return err
+	} else if err = d.noteFirstMount(p.Mount.ID); err != nil {
+		return err
 	}
 	w.terms, w.common, w.risky, w.idle = p.Terms(), Evidence(d.job, p), d.job.RestsOnOrders(), d.IsPublished()
 	w.published.Store(w.idle)
@@ -63,6 +66,20 @@ func (d *Depot) Witness(p Policy) (err error) {
 	w.recovered = nil
 	d.SyncFirst(d.syncFacts)
 	return nil
+}
+
+// noteFirstMount ties the facts that name no mount to this one, unless an earlier run has tied them. A full disk leaves that to the next run.
+func (d *Depot) noteFirstMount(mount uint64) (err error) {
+	log := d.witness.log
+	if mount == 0 || slices.ContainsFunc(log.Retractions(), func(r facts.Retraction) bool { return r.Why == facts.FirstMounted }) {
+		return nil
+	}
+	log.Retract(facts.Retraction{Why: facts.FirstMounted, Job: facts.ID(mount)})
+	if err = log.Sync(); disk.Full(err) {
+		log.Close()
+		d.witness.log, err = facts.Open(d.Folder())
+	}
+	return err
 }
 
 // Close releases the store and the log. It does not sync.
@@ -85,10 +102,11 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 		why.Reader = w.terms.Self
 	}
 	if kind != facts.Read {
-		why.Mirrored, why.Forgeable = (j.Mirrored || marks.Guessed) && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
+		guessed := hashed && marks.Guessed.Has(j.Files[file].Name)
+		why.Mirrored, why.Forgeable = (j.Mirrored || guessed) && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
 		why.Rostered = facts.Credulous(j) && !facts.TakesAnyWord(j) && !marks.Open
 		why.Forgeable = why.Forgeable || kind == facts.Told && !why.Rostered
-		why.Guessed = marks.Guessed && hashed && kind == facts.Told
+		why.Guessed = guessed && kind == facts.Told
 	}
 	if kind == facts.Voted || kind == facts.Unopposed {
 		if why.Liars = j.Declaration.Liars; w.risky || marks.Risky {

@@ -157,6 +157,7 @@ const (
 	HashFailed                     // the file did not match a Checksum that the operator gave, which may have been a slip
 	Contradicted                   // the vault has other bytes in the file than Seal says
 	Displaced                      // a job has finished with other bytes in the range than some fact named; those that it bore out are written again
+	FirstMounted                   // Job is the ID of the first dataset.Mount that a run has recorded; facts that name no mount count in no other
 )
 
 // A Retraction takes back facts whose At is no later than its own.

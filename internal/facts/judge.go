@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"math"
 	"slices"
 
 	"mete/internal/dataset"
@@ -15,10 +16,18 @@ type Terms struct {
 	// Host is where the vault is reached, and Mirror is the operator's word that other hosts have the same objects.
 	Host   string
 	Mirror bool
-	// Mount is zero unless the job's versions are change times on a local disk, and no seal judges its bytes.
+	// Mount is zero unless the job's versions are change times on a local disk.
 	Mount dataset.Mount
 	// These are as in depot.Policy.
 	ReadTwice, ReadOnce, SumsWaived, HashWasWrong bool
+}
+
+// For returns the terms that bear on a job's verdicts. A seal judges bytes from any mount.
+func (t Terms) For(j *job.Job) Terms {
+	if len(j.SealPages) > 0 {
+		t.Mount = dataset.Mount{}
+	}
+	return t
 }
 
 // A Standing says what a job may do with some bytes.
@@ -71,9 +80,14 @@ type Judge struct {
 
 // NewJudge returns the Judge for a job.
 func NewJudge(j *job.Job, t Terms, retractions []Retraction) *Judge {
-	judge := &Judge{Terms: t, job: j, seal: SealOf(j), byName: map[string]*named{}}
+	judge := &Judge{Terms: t.For(j), job: j, seal: SealOf(j), byName: map[string]*named{}}
 	for _, r := range retractions {
-		if r.File == nil || r.Why == Contradicted {
+		if r.Why == FirstMounted {
+			if uint64(r.Job) != t.Mount.ID {
+				judge.Mount.Booted = math.MaxInt64
+			}
+			continue
+		} else if r.File == nil || r.Why == Contradicted {
 			judge.wide = append(judge.wide, r)
 			continue
 		} else if judge.byName[r.File.Name] == nil {

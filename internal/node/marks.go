@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"mete/internal/depot"
@@ -19,11 +20,25 @@ type mark = wire.Check
 var (
 	// readOnce: the path from the vault is distrusted, but the pieces had no second read. Any mark that is not known means this.
 	readOnce = mark{}
-	// guessed: the pieces were taken from a file of another name, version or folder; see depot.Marks.
-	guessed = mark{'g', 'u', 'e', 's', 's', 'e', 'd'}
 	// hearsay: the pieces may rest on the word of a node that is on no roster.
 	hearsay = mark{'h', 'e', 'a', 'r', 's', 'a', 'y'}
 )
+
+// guessed begins a mark which says that some files' pieces were taken from another name, version or folder.
+// The number of one word of the job's depot.Names follows, and then that word.
+const guessed = 'G'
+
+// guessedMarks returns a mark for each word of some names that differs from what has been told.
+func guessedMarks(names, told depot.Names) (marks []mark) {
+	for n, word := range names {
+		if word != told[n] {
+			m := mark{guessed, byte(n)}
+			binary.BigEndian.PutUint32(m[2:], word)
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
 
 // setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
 func (n *Node) setMarks(complete bool) {
@@ -36,9 +51,7 @@ func (n *Node) setMarks(complete bool) {
 	if n.depot.Marks().Exposed {
 		n.marks = append(n.marks, readOnce)
 	}
-	if n.depot.Marks().Guessed {
-		n.marks = append(n.marks, guessed)
-	}
+	n.marks = append(n.marks, guessedMarks(n.depot.Marks().Guessed, depot.Names{})...)
 	if facts.TakesAnyWord(n.job) && !complete {
 		n.depot.Mark(depot.Marks{Open: true})
 	}
@@ -55,7 +68,7 @@ func (n *Node) heedMarks() {
 
 // sharesMark reports whether a mark concerns this peer's neighbours. Even among liars a hash settles pieces, and it may be stale.
 func (n *Node) sharesMark(m mark) bool {
-	return depot.SharesSums(n.job) || m == guessed && n.job.Rule.Signed()
+	return depot.SharesSums(n.job) || m[0] == guessed && n.job.Rule.Signed()
 }
 
 // tellMarks sends them on a link, but not on an outbound visit, which gives no pieces. The lock is held.
@@ -70,16 +83,27 @@ func (n *Node) tellMarks(l *mesh.Link) {
 
 // hearMark takes another peer's mark, and passes it on.
 func (n *Node) hearMark(m mark) {
-	if m != guessed && m != hearsay {
-		m = readOnce
+	var heard depot.Marks
+	if m[0] == guessed && int(m[1]) < len(heard.Guessed) {
+		heard.Guessed[m[1]] = binary.BigEndian.Uint32(m[2:])
+	} else if heard.Open = m == hearsay; !heard.Open {
+		m, heard.Exposed = readOnce, true
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if slices.Contains(n.marks, m) || n.stopping || !n.sharesMark(m) || n.done {
 		return
 	}
+	had := n.depot.Marks()
+	if n.depot.Mark(heard); m[0] == guessed {
+		grown := guessedMarks(had.Or(heard).Guessed, had.Guessed)
+		if grown == nil {
+			return
+		}
+		m = grown[0]
+		n.marks = slices.DeleteFunc(n.marks, func(old mark) bool { return old[0] == guessed && old[1] == m[1] })
+	}
 	n.marks = append(n.marks, m)
-	n.depot.Mark(depot.Marks{Exposed: m == readOnce, Guessed: m == guessed, Open: m == hearsay})
 	n.heedMarks()
 	for _, l := range n.links {
 		n.tellMarks(l)

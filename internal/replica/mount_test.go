@@ -30,3 +30,34 @@ func TestAChangeTimeProvesAFileOnlyWithinOneMount(t *testing.T) {
 		}
 	}
 }
+
+func TestFactsThatNameNoMountCountOnlyInTheFirstThatIsRecorded(t *testing.T) {
+	t.Parallel()
+	in := func(id uint64) depot.Policy {
+		return depot.Policy{Mount: dataset.Mount{ID: id, Booted: time.Now().Unix() - 3600}}
+	}
+	for later, keeps := range map[uint64]bool{2: true, 3: false} {
+		for _, pieces := range []int{4, 10} {
+			j := newJob(t, oneFile)
+			out := save(t, j, pieces, true)
+			for _, mount := range []uint64{2, later} {
+				_, err := takeUp(t.Context(), out, j, in(mount), nil)
+				check(t, err)
+				workUnder(t, out, j, in(mount), func(*depot.Depot) {})
+			}
+			if open(t, out).hasSettled(0) != keeps {
+				t.Errorf("in mount %d, after mount 2, a job with %d pieces keeps them: %t", later, pieces, !keeps)
+			}
+		}
+	}
+}
+
+func TestASealJudgesBytesFromAnyMount(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, underSeal(20, "1"))
+	out := saveUnder(t, j, depot.Policy{Mount: dataset.Mount{ID: 2}}, 4, true)
+	_, err := takeUp(t.Context(), out, j, depot.Policy{Mount: dataset.Mount{ID: 3}}, nil)
+	if check(t, err); !open(t, out).hasSettled(0) {
+		t.Error("a sealed job has lost its pieces in a new mount")
+	}
+}

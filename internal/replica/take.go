@@ -337,7 +337,11 @@ func (t *taking) inherit(v facts.Verdict) {
 	if v.Exposed || v.Guess || v.ByHash || v.Risky || v.Open {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.marks = t.marks.Or(depot.Marks{Exposed: v.Exposed, Guessed: v.Guess && v.Standing == facts.Settled || v.ByHash, Risky: v.Risky, Open: v.Open}); v.Guess {
+		marks := depot.Marks{Exposed: v.Exposed, Risky: v.Risky, Open: v.Open}
+		if v.Guess && v.Standing == facts.Settled || v.ByHash {
+			marks.Guessed = depot.NamesOf(t.is.Name)
+		}
+		if t.marks = t.marks.Or(marks); v.Guess {
 			t.guessed.Add(t.file)
 		}
 	}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"time"
 
 	"mete/internal/dataset"
 )
@@ -15,4 +16,17 @@ func MountOf(ctx context.Context, s Source) (m dataset.Mount, err error) {
 		})
 	}
 	return m, err
+}
+
+// MountIfKnown is MountOf for a job that can do without its source. If the source does not answer soon, it returns a mount that is no disk's.
+func MountIfKnown(ctx context.Context, s Source) (m dataset.Mount) {
+	if mount := s.Traits().Mount; mount != nil {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		var err error
+		if m, err = mount(ctx); err != nil {
+			return dataset.Mount{ID: 1}
+		}
+	}
+	return m
 }

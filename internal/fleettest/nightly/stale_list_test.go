@@ -73,3 +73,34 @@ func TestBytesThatOnlyAStaleListLedToDoNotOutlastIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARenameCastsNoDoubtOnOtherFiles(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		files := map[string][]byte{"small": Chunks(1, "small")}
+		sync := func(summed bool) {
+			var sums []byte
+			for name, data := range files {
+				sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(data), name)
+			}
+			flags := []string{"--faults", "crash"}
+			if summed {
+				flags = append(flags, "--checksums", f.WriteFile("SUMS", sums))
+			}
+			f.Peers.Get(flags...)
+			f.Peers.AwaitDone()
+			f.Peers.AwaitExit(0)
+		}
+		f.Vault.Put("small", files["small"])
+		sync(true)
+		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "small")))
+		files = map[string][]byte{"renamed": files["small"], "new": Chunks(300, "new")}
+		for name, data := range files {
+			f.Vault.Put(name, data)
+		}
+		sync(true)
+		f.Vault.TakeBill()
+		if sync(false); f.Vault.TakeBill().ByFile["new"] > 0 {
+			f.Error("a file that was never renamed has been read again")
+		}
+	})
+}
