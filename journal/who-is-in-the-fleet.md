@@ -10,6 +10,7 @@ that seemed to read the same mirror. The alerts read the states, while the headl
 1. A node that is on no roster is in the fleet from its introduction until its goodbye (mesh/roll.go, status/roll.go).
 2. An agent is current only by its own recent check. A wait asks every agent for one (status/checks.go).
 3. `Peer.standing` classifies each node, and the wait, the page, the metrics and the alerts read that.
+4. A node that leaves hands its roll to nodes that stay, and saves it last (mesh/goodbye.go).
 
 ## Options that were weighed
 
@@ -32,17 +33,36 @@ Neither was traced, but reading gave two ways. A restarted agent said goodbye fo
 which nodes had it on their rolls, and repeats that goodbye until four have heard it. And a holder could miss a goodbye while the other three left, so a goodbye now goes
 to up to eight more nodes. Six runs then had no ghost, which is too few to show that none remains.
 
+## Handing the roll on
+
+A tester then showed that a roll died with its holder: a crashed node was forgotten, or a goodbye was lost. So a node that leaves now gives its roll, with its own goodbye, to three heirs.
+A callee that is itself leaving says so, and the caller goes on, to at most 512 nodes within its 3 s. An heir that accepts and then leaves has the entries before it takes its own copy.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which entries? | Only the silent ones. A node that crashed a moment ago does not look silent yet. | All, with their ages. |
+| Which heirs? | Random ones. Each restart would triple the copies, until `status` read 800 rolls of 800 entries. | The first in an order that all nodes share. After 800 bare hosts were replaced one by one, all rolls together had about 12,000 entries. |
+| Does the node forget what it has handed on? | Yes, which would spare a fleet that is stopped one by one its ghosts. But it would hide an heir that crashes. | No. |
+| What if members may lie? | Handing on. One liar could then make honest members vouch for nodes that it has invented. | Members keep their own rolls, which outlast a restart. |
+
+## Mirrors and `--tolerate`
+
+The tolerance does not cover all the agents of one mirror (status/mirrors.go). Where members may lie, that can hold only in part. Take two fleets in which one member says that it reads a mirror
+of its own, and never finishes a check. In the first it is honest and stuck, and in the second it lies. `status` gets the same answers from both. It cannot fail the first wait without letting
+one liar defeat every `--tolerate`, which was [a bug](bugs/one-liar-defeats-tolerate.md). So a mirror holds up the wait once more members than may lie are stuck on it, and no more than may lie have checked it.
+With no liars, that is the earlier rule.
+
 ## What it cost
 
 - **Requests.** A wait costs every agent one look, where it cost one agent. For a plain tree of files that is a listing each.
 - **Liars.** Any admitted node can cause ten looks, and then one a minute, or one in up to ten minutes for a large tree. Only viewers and namesakes had the first rate before.
 - **Availability.** A node that is killed or switched off, or whose goodbye nobody hears, fails a wait without `--tolerate` for 25 hours. That was an hour, or no time if its port refused.
   25 hours lets the next night's wait see a crash.
-- **Time.** An exit takes about a dozen calls at once, and up to 3 s if no holder answers.
+- **Time.** An exit takes about fifteen calls at once, and up to 3 s and 512 calls if no node stays. An agent that has other nodes on its roll takes at least a second to stop.
 - **Protocol.** Introductions carry a token, and there are two new calls. A follower's folder has a new file, `note-roll`.
 
 ## What remains
 
-With plain files, or where nodes may lie, nothing says that one agent's version is later than the others'. So `--tolerate` can cover the one agent whose mirror is ahead.
+A node that is stopped more than a second after all the others has nobody to tell. If they return and it does not, they cannot tell it from one that crashed, so it is down for 25 hours.
 
-If every node that heard a goodbye leaves for good, while one that missed it stays, the node that said it is down for the rest of its 25 hours.
+A crashed node is forgotten if every node that has it on its roll is lost without handing that on: killed, stopped with no node left running, or a member of a fleet where members may lie.

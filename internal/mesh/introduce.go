@@ -28,6 +28,7 @@ const (
 	// Under introduceProtocol the caller sends a line with its address, its token, and the secrets of its earlier runs. The callee answers with one byte.
 	introduceProtocol = "mete-introduce"
 	accepted          = 1
+	departing         = 2 // the callee has heard the caller, but is leaving, and may have handed its roll on already
 	referred          = 3 // the callee lacks this dataset, and a list of nodes that have it follows; see rendezvous.go
 
 	introductions = 4  // so many nodes are to know a follower
@@ -54,6 +55,10 @@ func readWords(from Remote, conn net.Conn) (words []string, ok bool) {
 	if from.Viewer || from.Index != fleet.NoMember {
 		return nil, false
 	}
+	return readLine(conn)
+}
+
+func readLine(conn net.Conn) (words []string, ok bool) {
 	line, err := bufio.NewReader(io.LimitReader(conn, 2*wire.MaxAddress)).ReadString('\n')
 	words = strings.Fields(line)
 	return words, err == nil && len(words) > 0
@@ -69,12 +74,12 @@ func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn)
 	if run.Address, ok = h.meet(words[0], conn.RemoteAddr().String()); !ok {
 		return
 	}
-	if len(words) > 1 {
+	if len(words) > 1 { // a run with no token could never say goodbye
 		run.Token = words[1]
 		h.roll.addGoodbyes(words[2:], conn)
+		h.roll.add(RollEntry{Run: run}, meetingOn(conn))
 	}
-	h.roll.add(RollEntry{Run: run}, meetingOn(conn))
-	conn.Write([]byte{accepted})                           // a caller that has gone needs no answer
+	conn.Write([]byte{h.receipt()})                        // a caller that has gone needs no answer
 	if _, _, self := h.enrolment.state(); self.id == nil { // the first node of a fleet has had nobody to introduce itself to
 		h.Reintroduce()
 	}
@@ -193,6 +198,12 @@ func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.S
 
 // introduceToSome makes one round, and returns how many nodes have accepted.
 func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed, earlier []string) int {
+	select {
+	case h.enrolment.turn <- struct{}{}:
+		defer func() { <-h.enrolment.turn }()
+	case <-ctx.Done():
+		return 0
+	}
 	heard, seen, mayRefer := 0, map[Target]bool{}, mostTried
 	rest := h.candidates(ctx, self, seed)
 	for _, to := range rest {
@@ -244,7 +255,7 @@ func (h *Host) introduceTo(ctx context.Context, self introduction, to Target, ea
 			return err
 		}
 		h.enrolment.sentTo(to, self) // the callee may have heard it, even if its answer is lost
-		if outcome.accepted = err == nil; outcome.accepted && call.Callee.Index == fleet.NoMember {
+		if outcome.accepted = err == nil && answer[0] != departing; outcome.accepted && call.Callee.Index == fleet.NoMember {
 			h.meet(to.Address, to.Address)
 			h.acquaintances.add(to.Address)
 		}

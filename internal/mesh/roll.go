@@ -5,24 +5,24 @@ package mesh
 //
 // Each run of a node has a secret, and introduces itself with the hash of that, which is its token. Its goodbye is the secret.
 // So any node can pass a goodbye on, and none can forge one. An agent keeps the secret in its folder, and after a crash
-// its next run says goodbye for the last.
+// its next run says goodbye for the last. A node that leaves hands its roll on; see goodbye.go.
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"maps"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/fleet"
@@ -31,19 +31,13 @@ import (
 const (
 	// RollProtocol asks for a node's roll.
 	RollProtocol = "mete-roll"
-	// Under goodbyeProtocol the caller sends a line with its secrets, its own last. The callee answers with one byte.
-	goodbyeProtocol = "mete-goodbye"
 
 	// EnrolledFor is how long a silent node stays on a roll. That outlasts the shipped alerts, and reaches the next night's wait.
 	EnrolledFor = 25 * time.Hour
 
 	maxSecrets   = 4  // in one call
 	maxToken     = 32 // bytes, of a secret too
-	witnesses    = 8  // nodes that are told a goodbye, beside the holders
 	maxRollEntry = 2 << 10
-
-	goodbyeTimeout = 3 * time.Second
-	goodbyeGrace   = time.Second / 2 // for the other calls, once one has been answered
 )
 
 // A Run is one process of a node that is on no roster.
@@ -77,7 +71,7 @@ func TokenOf(secret string) string {
 	return hex.EncodeToString(sum[:maxToken/2])
 }
 
-// A roll has the introductions and the goodbyes that a Host has heard.
+// A roll has the introductions and the goodbyes that a Host has heard or inherited.
 type roll struct {
 	mu      sync.Mutex
 	entries map[RollEntry]Meeting
@@ -86,27 +80,73 @@ type roll struct {
 	written time.Time
 }
 
-// add keeps the later of two introductions and the earlier of two goodbyes. An entry supersedes the runs that it ends.
+// put keeps the later of two introductions and the earlier of two goodbyes, and reports whether the entry is new. The lock is held.
+func (r *roll) put(e RollEntry, m Meeting) bool {
+	if r.entries == nil {
+		r.entries = map[RollEntry]Meeting{}
+	}
+	last, known := r.entries[e]
+	if !known || m.At.After(last.At) == (e.Secret == "") {
+		r.entries[e] = m
+	}
+	if !known {
+		r.changes, r.text = r.changes+1, nil
+	}
+	return !known
+}
+
+// add enters what a caller says of itself. An entry supersedes the runs that it ends.
 func (r *roll) add(e RollEntry, m Meeting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if last, known := r.entries[e]; known {
-		if m.At.After(last.At) == (e.Secret == "") {
-			r.entries[e] = m
-		}
+	if !r.put(e, m) {
 		return
-	} else if r.entries == nil {
-		r.entries = map[RollEntry]Meeting{}
 	}
 	token := TokenOf(e.Secret)
 	maps.DeleteFunc(r.entries, func(old RollEntry, met Meeting) bool {
 		ended := old.Secret == "" && (old.Token == token || old.Address == e.Address && old.Seat() == e.Seat())
-		return ended && !met.At.After(m.At)
+		return ended && old != e && !met.At.After(m.At)
 	})
-	r.entries[e], r.changes, r.text = m, r.changes+1, nil
 	if len(r.entries) > MaxDirectory {
 		r.evict()
 	}
+}
+
+// inherit adds the whole roll of a node that leaves. The entries keep their ages. If there are too many, the oldest goodbyes go first.
+func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for e, at := range entries {
+		r.put(e, Meeting{At: at, From: from})
+	}
+	r.expire()
+	goodbyes := map[string]time.Time{} // by token
+	for e, m := range r.entries {
+		if e.Secret != "" {
+			goodbyes[TokenOf(e.Secret)] = m.At
+		}
+	}
+	maps.DeleteFunc(r.entries, func(e RollEntry, m Meeting) bool { return !m.At.After(goodbyes[e.Token]) })
+	if len(r.entries) > MaxDirectory {
+		byWorth := slices.SortedFunc(maps.Keys(r.entries), func(a, b RollEntry) int {
+			return cmp.Or(min(len(a.Secret), 1)-min(len(b.Secret), 1), r.entries[b].At.Compare(r.entries[a].At))
+		})
+		for _, e := range byWorth[MaxDirectory:] {
+			delete(r.entries, e)
+		}
+	}
+}
+
+// addresses returns those of the runs that have not said goodbye.
+func (r *roll) addresses() (addresses []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for e := range r.entries {
+		if e.Secret == "" {
+			addresses = append(addresses, e.Address)
+		}
+	}
+	return addresses
 }
 
 // evict drops the oldest entry of the host that has made most, so that one liar cannot push out the rest. Goodbyes go before introductions.
@@ -147,9 +187,15 @@ func (r *roll) expire() {
 	maps.DeleteFunc(r.entries, func(_ RollEntry, m Meeting) bool { return time.Since(m.At) > EnrolledFor })
 }
 
-// answer is the Service for RollProtocol. It writes an entry on each line, and then an empty line.
+// answer is the Service for RollProtocol.
 func (r *roll) answer(_ context.Context, _ Remote, conn net.Conn) {
+	conn.Write(r.lines()) // an asker that has gone needs no answer
+}
+
+// lines returns an entry on each line, and then an empty line.
+func (r *roll) lines() []byte {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.text == nil || time.Since(r.written) > textLife {
 		r.expire()
 		var text []byte
@@ -160,9 +206,7 @@ func (r *roll) answer(_ context.Context, _ Remote, conn net.Conn) {
 		}
 		r.text, r.written = append(text, '\n'), time.Now()
 	}
-	text := r.text
-	r.mu.Unlock()
-	conn.Write(text) // an asker that has gone needs no answer
+	return r.text
 }
 
 // ReadRoll reads the answer to a call under RollProtocol. It returns when each well-formed entry was heard, by this machine's clock.
@@ -199,7 +243,11 @@ func (h *Host) RollVersion() string {
 
 // An enrolment is a Host's own place on the rolls of other nodes.
 type enrolment struct {
-	secret string
+	secret  string
+	turn    chan struct{} // is full during a round of introductions, and from the goodbye on
+	leaving atomic.Bool
+	leave   sync.Once
+	trusts  atomic.Pointer[func() bool] // see TrustMembers
 
 	mu      sync.Mutex
 	earlier []string // the secrets of earlier runs, until enough nodes have been told them
@@ -207,7 +255,7 @@ type enrolment struct {
 	holders []Target // that were sent an introduction, the latest first
 }
 
-func (e *enrolment) init() { e.secret = rand.Text() }
+func (e *enrolment) init() { e.secret, e.turn = rand.Text(), make(chan struct{}, 1) }
 
 // Token returns that of this Host's Run.
 func (h *Host) Token() string { return TokenOf(h.enrolment.secret) }
@@ -277,21 +325,6 @@ func (h *Host) RestoreRoll(saved SavedRoll) {
 	h.Reintroduce()
 }
 
-// answerGoodbye is the Service for goodbyeProtocol. A caller whose dataset has no name may have been led to another
-// than at its introduction, so the goodbye also goes to each roll that has the caller on it.
-func (h *Host) answerGoodbye(_ context.Context, from Remote, conn net.Conn) {
-	secrets, ok := readWords(from, conn)
-	if !ok || !areTokens(secrets) {
-		return
-	}
-	for _, other := range h.allHosts() {
-		if other == h && from.Route != Ambiguous || other.roll.has(TokenOf(secrets[len(secrets)-1])) {
-			other.roll.addGoodbyes(secrets, conn)
-		}
-	}
-	conn.Write([]byte{accepted}) // a caller that has gone needs no answer
-}
-
 func (r *roll) has(token string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -303,61 +336,6 @@ func (r *roll) has(token string) bool {
 	return false
 }
 
-func (p *process) allHosts() []*Host {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Clone(p.hosts)
-}
-
 func areTokens(words []string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return len(word) > maxToken })
-}
-
-// Leave says goodbye for every dataset of the process, which takes a few seconds at most. It is for a node that
-// is stopped on purpose or has done its work, and comes after Introduce has returned.
-func (p *process) Leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
-	defer cancel()
-	var all sync.WaitGroup
-	for _, h := range p.allHosts() {
-		all.Go(func() { h.sayGoodbye(ctx) })
-	}
-	all.Wait()
-}
-
-// sayGoodbye tells the nodes that have this one on their rolls. 'mete status' reads every roll, so one that hears it is enough.
-// Some others are told too, in case a holder misses it and the rest then leave.
-func (h *Host) sayGoodbye(ctx context.Context) {
-	earlier, holders, self := h.enrolment.state()
-	if self.id == nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	heard := sync.OnceFunc(func() { time.AfterFunc(goodbyeGrace, cancel) })
-	line := strings.Join(append(earlier, h.enrolment.secret), " ")
-	var calls sync.WaitGroup
-	tell := func(to Target) {
-		call := NewCall(self.id, to, goodbyeProtocol)
-		call.job = self.job
-		_ = call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error { // if nobody hears it, this node counts as down
-			if self.id.Is(*call.Callee) {
-				return ErrSelf
-			}
-			fmt.Fprintln(conn, line) // if this fails, so does the read
-			_, err := io.ReadFull(conn, make([]byte, 1))
-			if err == nil {
-				heard()
-			}
-			return err
-		})
-	}
-	for _, to := range holders {
-		calls.Go(func() { tell(to) })
-	}
-	others := slices.DeleteFunc(h.candidates(ctx, self, maphash.MakeSeed()), func(to Target) bool { return slices.Contains(holders, to) })
-	for _, to := range others[:min(len(others), witnesses)] {
-		calls.Go(func() { tell(to) })
-	}
-	calls.Wait()
 }

@@ -22,7 +22,7 @@ const checkAccepted = "checking"
 // AcceptCheck is an agent's answer under FreshProtocol. The check is over once its Report.Checked has reached number.
 func AcceptCheck(conn io.Writer, number int64) { fmt.Fprintln(conn, checkAccepted, number) }
 
-// askForChecks asks each agent that has yet to agree to a check, unless it has other trouble to get over first.
+// askForChecks asks each agent that answers and has yet to agree to a check. A new version may be what ends its trouble.
 func (w *Watcher) askForChecks(ctx context.Context, v *View) {
 	var calls errgroup.Group
 	calls.SetLimit(cap(w.fast))
@@ -31,7 +31,7 @@ func (w *Watcher) askForChecks(ctx context.Context, v *View) {
 		w.mu.Lock()
 		_, agreed := w.checks[p.Name]
 		w.mu.Unlock()
-		if p.agent && !agreed && (p.State == Behind || p.State == Working || p.State == Astray || p.State == Rejected || p.agrees) {
+		if p.agent && p.answers && !agreed {
 			calls.Go(func() error { return w.askForCheck(ctx, p) })
 		}
 	}

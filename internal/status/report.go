@@ -83,6 +83,8 @@ type Report struct {
 
 	// Checked is the number of the last request for a check of the vault that an agent has carried out; see AcceptCheck.
 	Checked int64 `json:"checked,omitempty"`
+	// Mirror is the same for agents that look for a new version in the same places.
+	Mirror string `json:"mirror,omitempty"`
 
 	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
 	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
@@ -154,7 +156,7 @@ func readReport(from io.Reader) (*Report, error) {
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Token, &r.Roll, &r.Table, &r.Selection, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &r.Mirror, &r.Token, &r.Roll, &r.Table, &r.Selection, &j.ID, &j.Shape, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
@@ -235,6 +237,7 @@ type Reporter struct {
 	report Report
 	made   time.Time
 
+	mirror             string
 	shown              Shown
 	release            Release // of the next job
 	failure, postponed string
@@ -286,6 +289,13 @@ func (r *Reporter) SetPlace(place string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Place = place
+}
+
+// SetMirror says where an agent looks for a new version. Only a short hash of that is reported.
+func (r *Reporter) SetMirror(places ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mirror = short(sha256.Sum256([]byte(strings.Join(places, "\n"))))
 }
 
 // SetFollower says whether the node takes no part in the reads of the job being followed.
@@ -352,7 +362,7 @@ func (r *Reporter) current() (Report, bool) {
 	}
 	// A long reason would push the whole Report past what its reader takes.
 	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed, r.shown.Rejected, r.shown.Pinned, r.shown.HookFailed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
-	now.Protocol, now.Dataset, now.Succeeded = job.Version, printable(r.Dataset, maxWord), r.succeeded
+	now.Protocol, now.Dataset, now.Succeeded, now.Mirror = job.Version, printable(r.Dataset, maxWord), r.succeeded, r.mirror
 	if now.Shown = r.shown; now.Failed != "" {
 		now.Done, now.Waiting = false, ""
 	}

@@ -173,7 +173,9 @@ func (w *Watcher) sightings() map[mesh.Run]sighting {
 		merge(len(w.peers), f.roll)
 	}
 	for name, r := range w.roll.answers {
-		if expired(r.answered) || r.left && time.Since(r.answered) > shownAfterLeaving {
+		f := w.followers[r.address]
+		gone := r.report.Token == "" && (f == nil || f.err != nil || f.name != name) // with no token, it could never say goodbye
+		if gone || expired(r.answered) || r.left && time.Since(r.answered) > shownAfterLeaving {
 			delete(w.roll.answers, name)
 		} else {
 			see(mesh.Run{Name: name, Issuer: r.issuer, Address: r.address, Token: r.report.Token}, r.answered)

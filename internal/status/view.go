@@ -147,11 +147,14 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
 	target  mesh.Target
-	agrees  bool // it is convicted, but reports that it is done with the fleet's digest
-	get     bool // as in Report
-	agent   bool // likewise
-	apart   bool // see View.apart
-	rejects bool // its rejection is of the fleet's job, and it knows of no newer version
+	mirror  string // as in Report, if it answers and watches for new versions
+	answers bool   // it has answered its last question
+	vouches bool   // it has trouble of its own, but has checked its mirror and found the fleet's version there
+	agrees  bool   // it is convicted, but reports that it is done with the fleet's digest
+	get     bool   // as in Report
+	agent   bool   // likewise
+	apart   bool   // see View.apart
+	rejects bool   // its rejection is of the fleet's job, and it knows of no newer version
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -274,7 +277,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	if r != nil {
 		p.Version, p.Protocol = r.Version, r.Protocol
 		p.Release, p.Shown = r.Shown.Release, r.Shown.Time
-		p.agent, p.get = r.Agent, r.Get
+		p.agent, p.get, p.answers = r.Agent, r.Get, w.err == nil
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
@@ -289,6 +292,9 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	}
 	p.Behind = p.Note != ""
 	fits := v.onJob(w) || p.apart
+	if p.answers && p.agent && !r.Release.fixed() {
+		p.mirror, p.vouches = r.Mirror, r.Failed != "" && r.Postponed == "" && fits && !v.onOtherMove(r) && !w.unchecked
+	}
 	switch {
 	case p.State == Convicted: // as an honest peer can be, for one damaged read
 		p.agrees = p.Digest != "" && (w.err == nil || !r.Agent) && r.Failed == "" && r.Postponed == "" && !v.onOtherMove(r)

@@ -3,7 +3,7 @@ package status
 // 'mete status --wait' succeeds only on positive evidence, and View.Unfinished alone decides whether there is enough:
 //
 //   - Every node that is known is current, and an agent is that only once it has checked the vault since the command began.
-//     Silence is not current. The operator may tolerate some nodes, but not all the agents.
+//     Silence is not current. The operator may tolerate some nodes, but not all the agents, nor all those of one mirror.
 //   - The job is of the dataset and the roster that were asked for.
 //   - Those nodes are done with that job, and with the same digest, under the same move of a repository's pointer.
 //     A follower may have a part or a release of its own; see View.apart.
@@ -40,7 +40,7 @@ func (v *View) Unfinished(tolerated Tolerance) string {
 	case !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.agent && p.Standing == current }):
 		return "no agent has finished checking the vault for a newer version"
 	}
-	return ""
+	return v.uncheckedMirror()
 }
 
 // stragglers names the nodes that have yet to finish, unless they are all tolerated.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,6 +68,18 @@ func TestTheWaitTheMetricsAndTheAlertsAgreeOnEachFateOfANode(t *testing.T) {
 				f.start(p)
 			}
 		}, status.Standings{Current: 3, Down: 1}},
+		"it is stopped with all the others, which restart": {func(f *fatedFleet) {
+			var stopping sync.WaitGroup
+			for _, p := range f.nodes {
+				stopping.Go(p.Stop)
+				time.Sleep(100 * time.Millisecond)
+			}
+			stopping.Wait()
+			f.nodes = f.others()
+			for _, p := range f.nodes {
+				f.start(p)
+			}
+		}, status.Standings{Current: 3}},
 		"it is killed, and returns with an empty disk": {func(f *fatedFleet) {
 			f.kill()
 			f.last().Out += "2"

@@ -78,11 +78,38 @@ func TestWaitHasEachMirrorChecked(t *testing.T) {
 				f.Peers.Await("switched")
 				published.Store(true)
 				f.wait("30s").AwaitExit(3) // no agent has the release
+				if faults == "crash" {
+					f.wait("30s", "--tolerate", "1").AwaitExit(3)
+				}
 				mirrored.Store(true)
 				f.wait("5m").AwaitExit(0)
 			})
 		})
 	}
+}
+
+func TestWaitAsksAgentsThatAreInTroubleToCheckTheVault(t *testing.T) {
+	Run(t, 2, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, operator: []string{"--fleet", filepath.Join(all.Dir, "fleet.json"), "--key", all.Peers[0].Key()}}
+		var away atomic.Bool
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if away.Load() {
+				http.Error(w, "", http.StatusForbidden)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		f.Vault.Put("a", Chunks(10, "monday"))
+		f.Peers.Agent("--settle", "1s", "--every", "10000h")
+		f.Peers.AwaitCurrent()
+		away.Store(true)
+		wait := f.wait("1m")
+		wait.AwaitExit(3)
+		wait.Await("2 postponed")
+		away.Store(false)
+		f.Vault.Put("a", Chunks(10, "tuesday"))
+		f.succeeds(f.wait("1m"), f.Peers)
+	})
 }
 
 func TestWaitForgetsAFollowerBehindNATOnceThatHasExited(t *testing.T) {
