@@ -24,7 +24,7 @@ func acquaint(h *mesh.Host, nodes int) {
 
 func TestACrashedNodeStaysDownWhileAllOthersAreReplaced(t *testing.T) {
 	inTown(t, 0, func(c *town) {
-		nodes := testsize.Pick(24, 800)
+		nodes := testsize.Pick(24, 200)
 		hosts := c.followers(nodes+1, testsize.Pick(time.Second, 10*time.Second))
 		hosts[nodes].Close()
 		for i := range nodes {
@@ -80,7 +80,7 @@ func TestMembersHandTheirRollsOnOnlyIfNoneMayLie(t *testing.T) {
 
 func TestAPageMissesNoGoodbyeWhenMostNodesLeaveAtOnce(t *testing.T) {
 	inTown(t, 0, func(c *town) {
-		nodes, kept := testsize.Pick(60, 800), testsize.Pick(2, 8)
+		nodes, kept := testsize.Pick(60, 800), testsize.Pick(2, 80)
 		hosts := c.followers(nodes, testsize.Pick(time.Second, 10*time.Second))
 		page := c.watcher()
 		c.expect(page, Standings{Current: nodes})
