@@ -131,11 +131,10 @@ func TestATouchedFileKeepsNoOtherFromBeingLentUnderASeal(t *testing.T) {
 			sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(Chunks(60, name)), name)
 		}
 		sync := func(flags ...string) {
-			seal := filepath.Join(f.Dir, "data.seal")
-			f.Mete("seal", f.Peers[0].URL(), "--from", filepath.Join(f.Dir, DataName), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "1")
+			seal := filepath.Join(f.Dir, DataName, ".mete.seal") // so that the files have the vault's versions
+			f.Mete("seal", f.Peers[0].URL(), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(10*ChunkSize))
 			f.Vault.TakeBill()
-			f.Peers.Get(append(flags, "--seal", seal, "--checksums", f.WriteFile("SUMS", sums))...)
-			f.Peers.AwaitDone()
+			f.Peers.Get(append(flags, "--rule", "seal", "--checksums", f.WriteFile("SUMS", sums))...)
 			f.Peers.AwaitExit(0)
 		}
 		put("touched")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	. "mete/internal/fleettest"
@@ -98,9 +99,14 @@ func TestARenameCastsNoDoubtOnOtherFiles(t *testing.T) {
 			f.Vault.Put(name, data)
 		}
 		sync(true)
-		f.Vault.TakeBill()
-		if sync(false); f.Vault.TakeBill().ByFile["new"] > 0 {
-			f.Error("a file that was never renamed has been read again")
+		sync(false)
+		for _, p := range f.Peers {
+			var reused int
+			_, done, _ := strings.Cut(p.Output(), `"event":"done"`)
+			_, count, _ := strings.Cut(done, `"reused_bytes":`)
+			if _, _ = fmt.Sscanf(count, "%d", &reused); reused < len(files["new"]) {
+				f.Errorf("%s has reused %d bytes, though a file of %d was never renamed", p.Name, reused, len(files["new"]))
+			}
 		}
 	})
 }
