@@ -43,7 +43,9 @@ func TestAnAgentThatHasLostItsClaimFailsAndPrunesNothing(t *testing.T) {
 		t.Fatalf("it has not noticed:\n%s", p.output())
 	}
 	check(t, os.WriteFile(resume, nil, 0o600))
-	p.await(t, "the hook failed", 2) // the turn at pruning comes between the two runs
+	if !until(func() bool { renew(); return strings.Count(string(p.output()), "the hook failed") >= 2 }) { // the turn at pruning comes between the two runs
+		t.Fatalf("the hook has not failed twice:\n%s", p.output())
+	}
 	if _, err := os.Stat(strings.TrimSpace(first)); err != nil || k.read("runs") != first {
 		t.Errorf("the first version: %v; the hook has run for %q", err, k.read("runs"))
 	}
