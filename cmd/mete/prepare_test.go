@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -82,6 +83,18 @@ func TestPrepareRunsAgainWithoutWhatAFailedRunHasWritten(t *testing.T) {
 			k.expect("out/p0/current/own/kept", "k+")
 			k.shell("cd out/p0/versions/0002-*.set-aside-1 && grep -q n notes && grep -q m index/notes && test -d own/new")
 		})
+	}
+}
+
+func TestAServerThatTheHookLeavesCanPrintAfterTheAgentHasExited(t *testing.T) {
+	k := newKeeper(t, "--hook", `(while [ -e hosts ] && [ ! -e go ]; do sleep 0.05; done; echo still serving) &`)
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	p.signal(syscall.SIGTERM)
+	p.exits(t, 0)
+	k.shell("touch go")
+	if !until(func() bool { return bytes.Contains(p.output(), []byte("still serving")) }) {
+		t.Fatalf("the log lacks the server's line:\n%s", p.output())
 	}
 }
 

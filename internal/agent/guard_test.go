@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"mete/internal/state"
 )
 
 func TestAGuardPassesOnHowTheHookEnded(t *testing.T) {
@@ -50,4 +52,9 @@ func TestAGuardEndsAStepThatHasDetachedItself(t *testing.T) {
 			t.Fatal("the step lives on")
 		}
 	}
+}
+
+// runGuarded runs the hook under a guard, with arg as $1.
+func runGuarded(ctx context.Context, command, arg, out string, log *slog.Logger) error {
+	return guarded{command: command, arg: arg, lock: state.HookLock, output: os.Stderr}.run(ctx, out, log)
 }

@@ -15,16 +15,18 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/disk"
+	"mete/internal/event"
 	"mete/internal/replica"
 	"mete/internal/runner"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
 // A shelf lets other goroutines take room from an agent's versions. The agent's job closes it while it inherits or switches,
 // so no version goes while a job reads from it or Current moves to it.
 type shelf struct {
 	mu    sync.Mutex // held to remove anything while the shelf is open
-	owner *target    // a copy of the latest job's, which says what it needs; nil before the first
+	owner *target    // a copy of the latest job's, which says what it needs; nil while there is neither a job nor a version
 	job   shelfState
 }
 
@@ -51,6 +53,13 @@ func (t *target) openShelf(job shelfState) {
 		t.shelf.owner = &target{agent: t.agent, release: t.release, placed: placed{working: t.working, preparing: t.preparing, policy: t.policy, inherited: t.inherited}}
 	}
 	t.Room.update(t.agent, func(self *tenant) { self.busy = false })
+}
+
+// openFirstShelf stands in for the job that ran before the agent started, since none begins while the vault is away.
+func (a *agent) openFirstShelf(policy store.Policy) {
+	policy.SetAside = event.ReportAside(a.Report)
+	last := &target{agent: a, release: new(observation), placed: placed{working: a.versions.latest(), policy: policy}}
+	last.openShelf(jobStopped)
 }
 
 // leaveRoom ends an attempt's claim, and offers its unfinished copy to the syncs that still run.
@@ -249,25 +258,25 @@ func (t *target) mayLose(ctx context.Context) (list []kept) {
 }
 
 // couldFit reports false if a need would not be met even without some versions and the sharers' unfinished copies, so that they would go for nothing.
-// It errs towards true: a file counts in full under each of its names, and a version's records count too.
+// It errs towards true: a version's records count too, and so does a file that shares only some of its blocks.
 func (a *agent) couldFit(need disk.Space, losable []kept, sharers []*agent) bool {
-	room := a.versions.free()
-	var roots []string
+	free := a.versions.free()
+	room := gain{free, map[uint64]uint64{}}
 	for _, k := range losable {
-		roots = append(roots, k.versions.path(k.version), state.Dir(k.versions.path(k.version)))
+		if path := k.versions.path(k.version); !need.Fits(room.Space) {
+			room.add(path, k.versions.path(k.versions.current()))
+			room.add(state.Dir(path), "")
+		}
 	}
 	for _, other := range sharers[1:] {
 		other.fromShelf(func(owner *target, job shelfState) bool {
-			if owner.isJammed(job, room) {
-				roots = append(roots, state.StagePath(owner.versions.path(owner.working)))
+			if !need.Fits(room.Space) && owner.isJammed(job, free) {
+				room.add(state.StagePath(owner.versions.path(owner.working)), owner.versions.path(owner.versions.current()))
 			}
 			return true
 		})
 	}
-	for i := 0; i < len(roots) && !need.Fits(room); i++ {
-		room = room.Plus(disk.Measure(roots[i], fullSize))
-	}
-	return need.Fits(room)
+	return need.Fits(room.Space)
 }
 
 // awaitRelief reports whether anything happened, before ctx ended, that may let makeRoom succeed where it has failed.
@@ -299,12 +308,11 @@ func (s *shortage) heldNames(a *agent) string {
 }
 
 // watchRoom looks at the disk while one of the operator's commands runs, since a command that fills it may clean up as it fails.
-// The function that it returns ends the watch, and reports whether the disk was full. It is given the command's last line, if that is known.
-func (s *versions) watchRoom(ctx context.Context) (wasFull func(said string) bool) {
+// The function that it returns ends the watch, and reports whether the disk was full. It is told whether the command has said so.
+func (s *versions) watchRoom(ctx context.Context) (wasFull func(said bool) bool) {
 	const fastest = 4 << 30 // bytes a second that a command may write
 	place := s.place()
-	first, _ := disk.FreeSpace(place)
-	least := first
+	least, size := disk.FreeSpace(place)
 	look := func() {
 		free, _ := disk.FreeSpace(place)
 		least = least.Less(least.Less(free))
@@ -314,12 +322,12 @@ func (s *versions) watchRoom(ctx context.Context) (wasFull func(said string) boo
 			look()
 		}
 	})
-	return func(said string) bool {
+	return func(said bool) bool {
 		stop()
 		look()
 		low := disk.Space{Bytes: 1 << 20, Inodes: 2}
-		if strings.Contains(strings.ToLower(said), "no space left on device") { // which may be said of another disk
-			low = disk.Space{Bytes: 128 << 20, Inodes: 1000}
+		if said { // a reservation that is refused takes no room. But the words may be about another disk
+			low = disk.Space{Bytes: max(128<<20, size.Bytes/10), Inodes: 1000}
 		}
 		return !low.Fits(least)
 	}

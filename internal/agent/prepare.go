@@ -1,18 +1,14 @@
 package agent
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -218,7 +214,7 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 	} else if target, err := filepath.EvalSymlinks(t.versions.link()); err == nil {
 		previousPath = target
 	}
-	outputReader, output, lastLine, err := copyOutput(os.Stderr)
+	output, err := copyOutput(os.Stderr)
 	if err != nil {
 		return "", err
 	}
@@ -226,11 +222,12 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 	t.preparing = v
 	t.openShelf(jobRunning) // the command may take hours
 	wasFull := t.versions.watchRoom(ctx)
-	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output, outputReader: outputReader,
+	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output.writer, outputReader: output.reader,
 		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
-	said := lastLine()
+	output.finish()
+	said := output.lastLine()
 	t.closeShelf()
-	switch full := wasFull(said); {
+	switch full := wasFull(output.saidFull.Load()); {
 	case ctx.Err() != nil:
 		return "", ctx.Err()
 	case failure != nil && full: // which says nothing of the data
@@ -246,39 +243,4 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 		return "the command has changed or removed a file of the release", nil
 	}
 	return "", nil
-}
-
-// copyOutput returns both ends of a pipe whose text goes on to a writer. lastLine closes the pipe, and returns the last line that was not blank.
-func copyOutput(to io.Writer) (reader, writer *os.File, lastLine func() string, err error) {
-	from, pipe, err := os.Pipe()
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	var last atomic.Pointer[string]
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		const longest = 256 // as status shows it
-		lines := bufio.NewReaderSize(from, longest)
-		for atStart, err := true, error(nil); err == nil || err == bufio.ErrBufferFull; atStart = err == nil {
-			var part []byte
-			part, err = lines.ReadSlice('\n')
-			_, _ = to.Write(part) // the command must not block on a log that has gone
-			if line := strings.TrimSpace(string(part)); atStart && line != "" {
-				last.Store(&line)
-			}
-		}
-	}()
-	return from, pipe, func() string {
-		pipe.Close()
-		go func() { // The caller has finished with the reader by now.
-			<-ended
-			from.Close()
-		}()
-		select {
-		case <-ended:
-		case <-time.After(time.Second): // the command has left a job running, which has the pipe too
-		}
-		return *cmp.Or(last.Load(), new(""))
-	}, nil
 }
