@@ -255,7 +255,7 @@ func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	self, all := r.tenants[a], r.tenants[a].claim.need
-	var running []claim
+	var running []tenant
 	var stalled []*agent
 	fits := all.Fits(free)
 	for neighbour, other := range r.neighboursLocked(a) {
@@ -268,19 +268,22 @@ func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 		case other.hasStalled():
 			stalled = append(stalled, neighbour)
 		case c.turn == hasTurn:
-			running = append(running, c)
+			running = append(running, other)
 		case c.turn == waitsForTurn && (otherFits && !fits || fits == otherFits && c.before(self.claim)):
 			all, ahead = all.Plus(c.need), append(ahead, c.dataset)
 		}
 	}
-	for _, c := range running {
-		all = all.Plus(c.need)
+	for _, other := range running {
+		all = all.Plus(other.claim.need)
 	}
 	for i := 0; i < len(running) && !all.Fits(free); i++ {
-		left := running[i].remaining()
-		pledged := disk.Space{Bytes: store.HeldRoom(running[i].out)}
-		if all = all.Less(running[i].need.Less(left.Less(pledged))); left != (disk.Space{}) {
-			ahead = append(ahead, running[i].dataset)
+		c, pledged := running[i].claim, disk.Space{}
+		if n := running[i].node; n != nil {
+			pledged.Bytes = n.PledgedRoom()
+		}
+		left := c.remaining()
+		if all = all.Less(c.need.Less(left.Less(pledged))); left != (disk.Space{}) {
+			ahead = append(ahead, c.dataset)
 		}
 	}
 	if !all.Fits(free) && ahead != nil {

@@ -2,12 +2,10 @@ package store
 
 import (
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/disk"
-	"mete/internal/state"
 )
 
 // Two processes that each took half of a disk with room for one copy would both fail for good. So on a tight disk a job
@@ -100,17 +98,13 @@ func (r *room) draw(bytes int64) {
 	}
 }
 
-// HeldRoom is the room that the job at an output holds for what it has yet to write.
-func HeldRoom(out string) int64 {
-	info, err := os.Lstat(heldRoom.In(state.Dir(out)))
-	if err != nil {
+// PledgedRoom is the room that the job holds for the files that it has yet to begin. There is none on a disk that reserves no blocks.
+func (s *Store) PledgedRoom() int64 {
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil || disk.Unreserved(r.file) {
 		return 0
 	}
-	return disk.Allocated(info)
-}
-
-// DropHeldRoom frees what a job that was killed still holds, and reports whether there was any.
-func DropHeldRoom(out string) bool {
-	name := heldRoom.In(state.Dir(out))
-	return HeldRoom(out) > 0 && state.Fenced(name).Remove(name) == nil
+	return r.pledged.Load()
 }

@@ -22,6 +22,21 @@ func TestOneOfTwoCopiesFinishesUnderAQuotaWithRoomForOne(t *testing.T) {
 	knownbug.Expect(t, "processes-share-room-and-jam", raceTwoCopies(t, func(fsys disk.FS) disk.FS { return struct{ disk.FS }{fsys} }))
 }
 
+func TestAKilledJobGivesBackItsPledge(t *testing.T) {
+	t.Parallel()
+	const size = 1_000_000
+	at, shared := inMemory(t)
+	s, _ := at.open(newJob("1", dataset.File{Name: "f", Size: size}))
+	before := shared.Used()
+	shared.SetLimit(before + 2*size)
+	if s.Pledge(); shared.Used() < before+size {
+		t.Fatalf("the job has pledged only %d bytes", shared.Used()-before)
+	}
+	if shared.Kill(); shared.Used() != before {
+		t.Errorf("it has left %d bytes taken", shared.Used()-before)
+	}
+}
+
 // raceTwoCopies has two jobs copy a tree each, at the same pace, to a disk that has room for one and a half. One of them should finish.
 func raceTwoCopies(t *testing.T, seenAs func(disk.FS) disk.FS) error {
 	const files, size = 20, 50_000

@@ -86,6 +86,7 @@ func (m *FS) Kill() {
 
 func (m *FS) kill() {
 	m.boot++
+	m.used, m.unnamed = m.used-m.unnamed, 0
 	m.open, m.fuse, m.stopped = 0, -1, false
 }
 
@@ -179,7 +180,7 @@ func (m *FS) Clone() *FS {
 		}
 		return copies[n]
 	}
-	return &FS{root: clone(m.root), lastID: m.lastID, used: m.used, boot: 1, fuse: -1}
+	return &FS{root: clone(m.root), lastID: m.lastID, used: m.used - m.unnamed, boot: 1, fuse: -1}
 }
 
 // Files returns the path of every file, in order.

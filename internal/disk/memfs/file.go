@@ -18,6 +18,7 @@ type file struct {
 	boot     int // 0 once closed
 	writable bool
 	locks    bool
+	unnamed  int64 // what it has grown by since it lost its last name
 }
 
 // An undo takes back one write or change of size. Keeping these instead of a
@@ -64,8 +65,18 @@ func (f *file) alter(offset, length, size int) error {
 		n.listed = true
 		m.written = append(m.written, n)
 	}
+	if n.links == 0 {
+		f.countUnnamed(max(f.unnamed+int64(size-len(n.data)), 0))
+	}
 	m.resize(n, size)
 	return nil
+}
+
+// countUnnamed sets the room that the file takes until it is closed.
+func (f *file) countUnnamed(size int64) {
+	f.fs.used += size - f.unnamed
+	f.fs.unnamed += size - f.unnamed
+	f.unnamed = size
 }
 
 func (f *file) ReadAt(buf []byte, offset int64) (n int, err error) {
@@ -162,6 +173,7 @@ func (f *file) Close() error {
 	if f.locks {
 		f.node.lockBoot = 0
 	}
+	f.countUnnamed(0)
 	f.boot = 0
 	f.fs.open--
 	return nil

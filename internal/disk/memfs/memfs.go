@@ -31,7 +31,8 @@ type FS struct {
 	written []*node  // files that may have changes that are not durable
 	boot    int      // files opened in an earlier boot are dead
 	open    int
-	used    int64 // the size of every file that has a name
+	used    int64 // the size of every file that has a name, and unnamed
+	unnamed int64 // what open files have grown by since they lost their names
 	limit   int64 // on used, or 0
 	ops     int
 	fuse    int // operations left before the machine stops, or -1
