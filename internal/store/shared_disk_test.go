@@ -37,6 +37,24 @@ func TestAKilledJobGivesBackItsPledge(t *testing.T) {
 	}
 }
 
+// The piece has been paid for once MakeRoom has passed.
+func TestAPieceKeepsItsRoomThoughAnotherProgramTakesAllThatIsFree(t *testing.T) {
+	t.Parallel()
+	j := newJob("1", dataset.File{Name: "a", Size: 100}, dataset.File{Name: "b", Size: 100})
+	at, shared := inMemory(t)
+	s, _ := at.open(j)
+	must(t, s.MakeRoom(0))
+	shared.SetHook(func(_, _ string) error {
+		shared.SetLimit(shared.Used())
+		return nil
+	})
+	err := s.WritePiece(j.piece(0), j.data(0))
+	if err == nil {
+		_, err = s.Sync()
+	}
+	knownbug.Expect(t, "taken-room-rebuys-small-files", err)
+}
+
 // raceTwoCopies has two jobs copy a tree each, at the same pace, to a disk that has room for one and a half. One of them should finish.
 func raceTwoCopies(t *testing.T, seenAs func(disk.FS) disk.FS) error {
 	const files, size = 20, 50_000
