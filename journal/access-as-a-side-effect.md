@@ -6,10 +6,17 @@ Nine bugs let somebody read more than before, or lost what the operator had gran
 
 **Refuse, and do not close.** To close an open repository for private data would cut off every node. So `publish` refuses, and `--allow private` is the way on.
 The readers of a repository are those who can both enter its top and read its pointer. Each entry whose mode shuts somebody out is compared with them, with its group and access list.
-An entry whose mode lets everybody in is not asked for its list, which would cost a call for each file. The folders above the data and above the repository do not count.
+An entry whose mode lets everybody in was at first not asked for its list, which let [a denied user read it](bugs/open-mode-hides-denying-acl.md). It now costs one `getxattr`, unless no other user can read the repository. The folders above the data and above the repository do not count.
 
 **Access comes before the name.** Folders used to be opened just before the pointer was written, which also mended what a killed publisher had left. That cannot tell mete's folders from the operator's.
 A folder is now made private under a temporary name, given its access, and renamed. A kill can leave one empty folder. A file is created with mode 600 unless the pointer is public, since an early `open` would outlast the `chmod`.
+
+**A setgid bit cannot be set by a user outside the group,** and any `chmod` or new access list clears it. So such a folder must have its final access from `mkdir`.
+Clearing the umask would touch the whole process, and `unshare` for one thread is refused in containers. The folder is therefore born in a scratch folder whose default access list overrides the umask.
+On a disk without access lists the umask still applies, and the command refuses if that would shut readers out.
+
+**Owners are users too.** A second publisher cannot keep the pointer's owner or group, so the access list names them. Only the top folder's owner is named, or a publisher whose entry had been removed would come back.
+A repository with no access list is given none. So an owner who is outside the group of a closed repository still loses the pointer to a member who publishes.
 
 ## A chmod just before a deletion
 

@@ -43,7 +43,7 @@ A command that is killed within those few calls leaves a file that the operator 
 
 ## A full disk
 
-The old catalogs are room that `--forget` can take, since their loss costs only uploads. They may be smaller than the list, so a folder also has a reserve, of 32 KiB and twice the list.
+The old catalogs are room that `--forget` can take, since their loss costs only uploads. They may be smaller than the list, so a folder also has a reserve, of 32 KiB and twice the list. [XFS needs 2 MiB more](bugs/full-xfs-cannot-forget.md).
 Always beginning the epoch with no catalog would have been simpler, but a publish beside the forget would then upload everything.
 
 ## Costs

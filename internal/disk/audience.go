@@ -63,3 +63,48 @@ func (a Access) ForFolder() Access {
 	}
 	return folder
 }
+
+// NamingOwner returns an access whose list names the owner, who so keeps their rights if another user comes to own the file.
+func (a Access) NamingOwner() Access {
+	rights, _ := a.rights()
+	return a.granting(rights, a.owningUser(), a.Perm>>6&7)
+}
+
+// InGroup returns the access that is nearest to a for a file of another group, whose members get what others have.
+// The former group keeps its rights only if there is an access list, which then names it.
+func (a Access) InGroup(group int) Access {
+	rights, _ := a.rights()
+	others := a.Perm & 0o007
+	if a.Group = group; a.ACL == "" {
+		a.Perm = a.Perm&^0o070 | others<<3
+		return a
+	} else if _, named := rights[a.owningGroup()]; named {
+		others = 0
+	}
+	return a.granting(rights, a.owningGroup(), others)
+}
+
+// WithWritersOf returns the access of a folder that is also open to each user and group who can write in another folder.
+func (a Access) WithWritersOf(other Access) Access {
+	const write = 0o3
+	rights, _ := a.rights()
+	writers, _ := other.rights()
+	writers[other.owningUser()] = other.Perm >> 6
+	for who, may := range writers {
+		if may&write == write && who != a.owningUser() {
+			a = a.granting(rights, who, 7)
+		}
+	}
+	return a
+}
+
+func (a Access) owningUser() grantee { return grantee{tagNamedUser, uint32(a.Owner)} }
+
+// granting adds to a's rights, and returns the access that has them.
+func (a Access) granting(rights map[grantee]fs.FileMode, who grantee, may fs.FileMode) Access {
+	rights[who] |= may
+	if a.Perm, a.ACL = a.Perm|may<<3, ""; len(rights) > 1 {
+		a.ACL = a.encode(rights)
+	}
+	return a
+}

@@ -119,6 +119,9 @@ func (o osFS) SetAccess(name string, a Access) error {
 		if unix.Fchown(fd, a.Owner, a.Group) != nil && unix.Fchown(fd, -1, a.Group) != nil {
 			a = a.withoutGroup()
 		}
+		if hasSetgidAccess(name, &st, a) { // to set it again might clear the bit
+			return setACL(fd, defaultACL, a.DefaultACL)
+		}
 		return errors.Join(setACL(fd, accessACL, a.ACL), setACL(fd, defaultACL, a.DefaultACL),
 			unix.Fchmod(fd, uint32(a.Perm)))
 	})

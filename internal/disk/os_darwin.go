@@ -28,6 +28,9 @@ func renameNew(fromDir int, from string, toDir int, to string) error {
 }
 
 // This system's access lists are not carried over.
+// HasACL reports false, as macOS has no POSIX access lists.
+func HasACL(string) (bool, error) { return false, nil }
+
 func getACL(string, string) (string, error) { return "", nil }
 func setACL(int, string, string) error      { return nil }
 

@@ -93,6 +93,17 @@ func getACL(name, kind string) (string, error) {
 	return string(acl[:max(size, 0)]), err
 }
 
+// HasACL reports whether a file or a folder has an access list. It follows links.
+func HasACL(name string) (bool, error) {
+	err := persist(func() error { _, err := unix.Getxattr(name, accessACL, nil); return err })
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, errors.ErrUnsupported) {
+		return false, nil
+	} else if err != nil {
+		return false, &os.PathError{Op: "read the access list of", Path: name, Err: err}
+	}
+	return true, nil
+}
+
 func setACL(fd int, kind, acl string) error {
 	if acl != "" {
 		return unix.Fsetxattr(fd, kind, []byte(acl), 0)

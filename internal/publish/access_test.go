@@ -197,6 +197,37 @@ func TestPrivateDataGoesToAnOpenFolderOnlyIfThatIsAllowed(t *testing.T) {
 	must(t, err)
 }
 
+func TestAnAccessListCanCloseDataWhoseModeIsOpen(t *testing.T) {
+	for text, closes := range map[string]bool{"u:7101:---,g::r--": true, "g:7002:---,g::r--": true, "u:7101:r--,g::---": true, "u:7101:r--,g::r--": false} {
+		for _, name := range []string{".", "in", "in/secret", "../outside"} {
+			top := t.TempDir()
+			must(t, os.Chmod(top, 0o755))
+			o := newHistory(t, nil).options("one", files{"in/secret": "s", "../outside": "o"})
+			must(t, os.Symlink("../outside", o.Dir+"/link"))
+			o.CopyUnsafeLinks = true
+			acl, err := disk.ParseACL(text, false)
+			must(t, err)
+			a := disk.Access{Owner: os.Geteuid(), Group: os.Getegid(), Perm: 0o644, ACL: acl}
+			if !strings.Contains(name, "/") {
+				a = a.ForFolder()
+			}
+			if err := disk.OS.SetAccess(filepath.Join(o.Dir, name), a); err != nil {
+				t.Skip(err)
+			}
+			open, err := storage.NewFolder(disk.OS, top)
+			must(t, err)
+			if _, _, err := at(open).survey(t.Context(), o); doubt.Private.Refused(err) != closes || (err != nil) != closes {
+				t.Errorf("with %s on %s, an open repository gives %v", text, name, err)
+			}
+			unmade, err := storage.NewFolder(disk.OS, top+"/new")
+			must(t, err)
+			if _, _, err := at(unmade).survey(t.Context(), o); err != nil || unmade.Private != closes {
+				t.Errorf("with %s on %s, a new repository is to be private: %v, %v", text, name, unmade.Private, err)
+			}
+		}
+	}
+}
+
 // groupless is the disk of a user who may give no file another group.
 type groupless struct{ disk.FS }
 

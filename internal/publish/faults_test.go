@@ -2,12 +2,15 @@ package publish
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"mete/internal/disk"
 	"mete/internal/disk/memfs"
 	"mete/internal/faketime"
 	"mete/internal/repo/storage"
@@ -138,6 +141,42 @@ func TestAFullDiskStopsNoForgetAndNoRollback(t *testing.T) {
 				t.Errorf("with %d bytes free, the catalog was lost", free)
 			}
 		}
+	}
+}
+
+// A cautious disk creates no file unless it has some room to spare, as XFS does.
+type cautious struct{ *memfs.FS }
+
+const spareRoom = 100_000
+
+func (c cautious) OpenFile(name string, flag int) (disk.File, error) {
+	if free, limited := c.FreeBytes(); flag&os.O_CREATE != 0 && limited && free < spareRoom {
+		return nil, syscall.ENOSPC
+	}
+	return c.FS.OpenFile(name, flag)
+}
+
+// Another program takes all free room before each command.
+func TestADiskThatNeedsRoomToCreateAFileStopsNoForget(t *testing.T) {
+	t.Parallel()
+	fsys := memfs.New()
+	store, err := storage.NewFolder(cautious{fsys}, "/srv/repo")
+	must(t, err)
+	store.Headroom = spareRoom
+	c := newCast(t, store, false)
+	for _, word := range []string{"point old", "point base", "forget old"} {
+		fsys.SetLimit(fsys.Used())
+		must(t, c.commands[word](t.Context(), at(store)))
+	}
+	c.checkWhole()
+
+	fsys.SetLimit(0)
+	c.publish("later", files{"z": "later"})
+	must(t, store.Delete(t.Context(), reserveName))
+	fsys.SetLimit(fsys.Used())
+	before := c.objects()
+	if err := forgetting("base")(t.Context(), at(store)); !disk.Full(err) || !maps.Equal(before, c.objects()) {
+		t.Errorf("with no reserve, a forget gives %v, and has changed %v to %v", err, before, c.objects())
 	}
 }
 

@@ -93,6 +93,7 @@ func scanIndex(key repo.Key, zipped []byte, visit func(indexEntry)) error {
 		return damaged
 	}
 	lines := bufio.NewScanner(z)
+	lines.Split(splitAtNewlines)
 	for lines.Scan() {
 		var fields [7][]byte
 		rest := lines.Bytes()
@@ -110,4 +111,14 @@ func scanIndex(key repo.Key, zipped []byte, visit func(indexEntry)) error {
 		return damaged
 	}
 	return nil
+}
+
+// splitAtNewlines is bufio.ScanLines, but keeps a carriage return, in which a name may end.
+func splitAtNewlines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if line, _, found := bytes.Cut(data, []byte{'\n'}); found {
+		return len(line) + 1, line, nil
+	} else if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
 }

@@ -24,15 +24,21 @@ func (r *Repository) Point(ctx context.Context, name, glob string) (release repo
 		}
 		return nil
 	}
-	if _, err := r.rehearse(ctx, edit); err != nil {
+	s, err := r.rehearse(ctx, edit)
+	if err != nil {
 		return release, err
 	}
+	restore := func() {}
 	err = withRoom(func() (err error) {
 		if err = r.probe(ctx); err == nil {
 			_, err = r.change(ctx, edit)
 		}
 		return err
-	}, func() { _ = r.Store.Delete(ctx, reserveName) })
+	}, func() {
+		_ = r.Store.Delete(ctx, reserveName)
+		restore = func() { _ = r.keepReserve(ctx, s, nil) } // before whatever has filled the disk takes that room too
+	})
+	restore()
 	return release, err
 }
 

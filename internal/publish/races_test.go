@@ -244,19 +244,20 @@ func (g gatedFS) Remove(name string) error {
 }
 
 // swapTrial has each writer add its letter to one object of a folder, so many times. No letter may be lost, and none may appear whose Swap failed.
-func swapTrial(t *testing.T, writers, times int, fuse bool) trial {
-	fsys, ctx := memfs.New(), t.Context()
+// fuse says of each writer whether it goes through FUSE.
+func swapTrial(t *testing.T, times int, fuse ...bool) trial {
+	fsys, ctx, writers := memfs.New(), t.Context(), len(fuse)
 	open := func(fsys disk.FS) *storage.Folder {
 		folder, err := storage.NewFolder(fsys, "/repo")
 		must(t, err)
-		folder.FUSE = fuse
 		return folder
 	}
 	must(t, open(fsys).Swap(ctx, "pointer", "", []byte("-")))
 	tr, written := trial{after: func(call) {}}, make([]int, writers)
 	for i := range writers {
 		tr.processes = append(tr.processes, func(gate func(call)) error {
-			folder := open(gatedFS{fsys, gate, fuse})
+			folder := open(gatedFS{fsys, gate, fuse[i]})
+			folder.FUSE = fuse[i]
 			for try := range times {
 				data, version, err := folder.Read(ctx, "pointer")
 				if err == nil {
@@ -284,9 +285,13 @@ func swapTrial(t *testing.T, writers, times int, fuse bool) trial {
 }
 
 func TestAFoldersSwapLosesNoWrite(t *testing.T) {
-	for _, fuse := range []bool{false, true} {
-		t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 2, 1, fuse) }), "orders")
-		someOrders(t, testsize.Pick(200, 5000), func(t *testing.T) trial { return swapTrial(t, 4, 3, fuse) })
+	for _, fuse := range [][]bool{{false, false}, {true, true}, {true, false}} {
+		t.Log(everyOrder(t, func(t *testing.T) trial { return swapTrial(t, 1, fuse...) }), "orders")
+		runs := testsize.Pick(200, 5000)
+		if fuse[0] != fuse[1] {
+			runs = 200
+		}
+		someOrders(t, runs, func(t *testing.T) trial { return swapTrial(t, 3, slices.Repeat(fuse, 2)...) })
 	}
 }
 

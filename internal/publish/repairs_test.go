@@ -43,14 +43,14 @@ func (h history) publishMounted(o Options) {
 
 func TestARepairChangesOnlyWhereBytesLie(t *testing.T) {
 	t.Parallel()
-	f := files{"big": large("a"), "disk/b\tc": "b"}
+	f := files{"big": large("a"), "disk/b\tc\r": "b", "\r": "c"}
 	for _, lost := range []string{"nothing", fmt.Sprint("-", smallFile), ".seal", ".index"} {
 		for _, c := range []struct{ rehash, isLast bool }{{true, true}, {false, true}, {true, false}} {
 			store := newMemory()
 			h := newHistory(t, store)
 			o := h.options("a", f)
 			o.ChunkSize, o.PieceSize = 1000, 7000
-			for _, name := range []string{"big", "disk/b\tc"} {
+			for name := range f {
 				must(t, os.Chtimes(o.Dir+"/"+name, time.Time{}, time.Unix(1e9, 0)))
 			}
 			h.publishMounted(o)

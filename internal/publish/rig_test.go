@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +26,11 @@ import (
 	"mete/internal/source/sourcetest"
 )
 
-func TestMain(m *testing.M) { sourcetest.Main(m) }
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(2000) // each small publish throws megabytes away, and collecting them took half of the time
+	debug.SetMemoryLimit(1 << 30)
+	sourcetest.Main(m)
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -16,16 +16,27 @@ import (
 // reserveName is a file that holds the room which a forget or a rollback needs for its list, its probe and its pointer. Only a folder has one.
 const reserveName = "mete-reserve"
 
-// keepReserve makes the reserve, unless a listing shows one that is large enough for a state.
+// keepReserve makes the reserve, unless a listing shows one that is large enough for a state. It leaves the list room to grow, if the disk has that.
 func (r *Repository) keepReserve(ctx context.Context, s *state, stored map[string]storage.Object) error {
 	const smallWrites = 16 << 10
-	needed := smallWrites + int64(len(encode(s.list)))
+	needed := r.headroom() + smallWrites + int64(len(encode(s.list)))
 	if _, isFolder := r.Store.(*storage.Folder); !isFolder || stored[reserveName].Size >= needed {
 		return nil
 	} else if err := r.Store.Delete(ctx, reserveName); err != nil {
 		return err
 	}
-	return createObject(ctx, func() error { return r.Store.Create(ctx, reserveName, 2*needed, rand.Reader) }) // zeros might take no room
+	size := 2 * needed
+	return withRoom(func() error {
+		return createObject(ctx, func() error { return r.Store.Create(ctx, reserveName, size, rand.Reader) }) // zeros might take no room
+	}, func() { size = needed })
+}
+
+// headroom returns how many bytes may have to be free before the store takes even an empty object.
+func (r *Repository) headroom() int64 {
+	if folder, isFolder := r.Store.(*storage.Folder); isFolder {
+		return folder.Headroom
+	}
+	return 0
 }
 
 // deleteLeftovers deletes the temporary files of a listing that belong to the reserve, or to an object that spent chooses.
@@ -69,14 +80,17 @@ func (f *forget) waysToMakeRoom(ctx context.Context, stored map[string]storage.O
 			}
 		},
 		func() {
-			s, err := f.load(ctx)
-			if err != nil || f.holdCatalogs(ctx, s) != nil {
-				return
-			}
-			for key := range stored {
+			var catalogs []string
+			var size int64
+			for key, o := range stored {
 				if repo.Key(key).Valid() && strings.HasSuffix(key, repo.CatalogKind) {
-					_ = f.Store.Delete(ctx, key)
+					catalogs, size = append(catalogs, key), size+o.Size
 				}
+			}
+			if size < f.headroom() { // they might be lost for nothing
+				return
+			} else if s, err := f.load(ctx); err == nil && f.holdCatalogs(ctx, s) == nil {
+				_ = f.deleteAll(ctx, catalogs)
 			}
 		},
 	}

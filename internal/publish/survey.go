@@ -28,6 +28,8 @@ type tree struct {
 	earlier earlier
 	// release lacks its time and its objects.
 	release repo.Release
+	// closedEntries calls findClosed once.
+	closedEntries func() ([]*dataset.File, error)
 	// The rest is nil until hash has been called. stoodStill awaits a second scan, which runs beside the planning.
 	stoodStill func() error
 	byContent  func() map[digest.Sum]int // awaits indexContents, which does too
@@ -64,6 +66,7 @@ func (r *Repository) scan(o Options) (*tree, error) {
 	if t.release.Files == 0 {
 		return nil, fmt.Errorf("%s has no files; check that its file system is mounted", o.Dir)
 	}
+	t.closedEntries = sync.OnceValues(func() ([]*dataset.File, error) { return t.findClosed(o.Dir) })
 	t.subject.Memo = <-remembered
 	t.subject.Mounts = sourcefolder.MountsAbove(o.Dir, t.subject.Listed)
 	r.warnOf(slices.DeleteFunc(slices.Clone(folder.Skipped), func(name string) bool { return dataset.HasName(t.subject.Listed, name) }),

@@ -51,6 +51,24 @@ func (f *Folder) model() (*disk.Access, error) {
 	return &a, nil
 }
 
+// ownModel is model for a file that this user makes. If that takes the pointer from the repository's owner, its access list must name the owner.
+func (f *Folder) ownModel() (*disk.Access, error) {
+	a, err := f.model()
+	user := f.User
+	if a == nil || user == 0 || user == a.Owner {
+		return a, err
+	} else if a.ACL != "" {
+		top, err := f.fsys.Stat(f.root)
+		if err != nil {
+			return nil, err
+		} else if top.Owner == a.Owner {
+			*a = a.NamingOwner()
+		}
+	}
+	a.Owner = user
+	return a, nil
+}
+
 // conform gives an access to a temporary file or folder. It fails unless just the same users can then read that.
 // A file system that has no modes gives all files the same readers, and so passes.
 func (f *Folder) conform(name string, want disk.Access) error {
@@ -64,24 +82,27 @@ func (f *Folder) conform(name string, want disk.Access) error {
 			return false
 		}
 		err = failure
-		return !got.Exceeds(disk.Read, want, disk.Read) && !want.Exceeds(disk.Read, got, disk.Read)
+		return sameUsers(got, want, disk.Read)
 	}
 	if try(want) {
 		return nil
-	} else if err == nil && got.Group != want.Group { // the group does not matter if it can read no more than others
-		other := want
-		if other.Group = got.Group; want.ACL == "" {
-			other.Perm = want.Perm&^0o070 | want.Perm&0o007<<3
-		}
-		if try(other) {
-			return nil
-		}
-	}
-	if err != nil {
+	} else if err == nil && got.Group != want.Group && try(want.InGroup(got.Group)) {
+		return nil
+	} else if err != nil {
 		return err
 	}
+	return f.shutOut(want.Group)
+}
+
+// sameUsers reports whether two accesses allow a use to the same users, apart from their owners.
+func sameUsers(a, b disk.Access, use disk.Use) bool {
+	return !a.Exceeds(use, b, use) && !b.Exceeds(use, a, use)
+}
+
+// shutOut refuses a user whose files the readers in a group could not read.
+func (f *Folder) shutOut(group int) error {
 	return fmt.Errorf("this user cannot give new files the permissions and the group (%d) of %s, so its readers would be shut out; "+
-		"run this as a member of that group, or give the repository another with chgrp -R", want.Group, f.path(repo.PointerName))
+		"run this as a member of that group, or give the repository another with chgrp -R", group, f.path(repo.PointerName))
 }
 
 // makeFolder makes a folder and those above it.
@@ -104,7 +125,7 @@ func (f *Folder) makeFolder(name string, model *disk.Access) error {
 	return err
 }
 
-// makeFolderLike makes a folder for the users of the pointer. A kill may leave an empty folder with a temporary name, which does no harm.
+// makeFolderLike makes a folder for the users of the pointer. A kill may leave a folder with a temporary name and no files, which does no harm.
 func (f *Folder) makeFolderLike(name string, model disk.Access) error {
 	f.making.Lock()
 	defer f.making.Unlock()
@@ -117,18 +138,53 @@ func (f *Folder) makeFolderLike(name string, model disk.Access) error {
 	}
 	want := model.ForFolder()
 	want.Perm, want.DefaultACL = want.Perm|above.Perm&disk.Setgid, above.DefaultACL
-	if above.Group == want.Group && above.ACL == "" && want.ACL == "" { // other publishers may write by the folders' modes alone
+	if above.ACL != "" || want.ACL != "" { // other publishers may write by the folders' access alone
+		want = want.WithWritersOf(above)
+	} else if above.Group == want.Group {
 		want.Perm |= above.Perm & 0o022 & (want.Perm >> 1)
 	}
 	temp := tempKey(name, rand.Text())
 	if err := f.fsys.Private(temp); err != nil {
 		return err
 	}
-	if err = f.conform(temp, want); err == nil {
-		err = f.fsys.Move(temp, name)
+	defer f.fsys.Remove(temp)
+	if want.Perm&disk.Setgid != 0 {
+		return f.makeSetgidFolder(name, temp, want)
+	} else if err := f.conform(temp, want); err != nil {
+		return err
 	}
-	if err != nil {
-		_ = f.fsys.Remove(temp)
+	return f.fsys.Move(temp, name)
+}
+
+// makeSetgidFolder makes a folder by way of a private scratch folder beside it. A user who is not in the repository's group
+// can give files that group only through the setgid bit, and would lose the bit by any change of the folder's mode.
+func (f *Folder) makeSetgidFolder(name, scratch string, want disk.Access) error {
+	born, changed := path.Join(scratch, "born"), path.Join(scratch, "changed")
+	defer f.fsys.Remove(born)
+	defer f.fsys.Remove(changed)
+	if err := disk.MkdirAs(f.fsys, changed, want); err != nil {
+		return err
+	} else if err := f.conform(changed, want); err != nil {
+		return err
+	} else if got, err := f.fsys.Access(changed); err != nil {
+		return err
+	} else if got.Perm&disk.Setgid != 0 {
+		return f.fsys.Move(changed, name)
 	}
-	return err
+	// The umask has narrowed the mode, as the disk has no access lists. That is better kept if it shuts no reader out.
+	if err := disk.MkdirAs(f.fsys, born, want); err != nil {
+		return err
+	}
+	got, err := f.fsys.Access(born)
+	groupless := want
+	groupless.Group = -1
+	switch {
+	case err != nil:
+		return err
+	case got.DefaultACL == want.DefaultACL && sameUsers(got, want, disk.Browse):
+		return f.fsys.Move(born, name)
+	case got.Perm&disk.Setgid != 0 && want.Exceeds(disk.Browse, groupless, disk.Browse):
+		return f.shutOut(want.Group)
+	}
+	return f.fsys.Move(changed, name)
 }

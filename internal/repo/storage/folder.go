@@ -24,14 +24,15 @@ import (
 	"mete/internal/source/backend"
 )
 
-// A Folder is a Store on a file system that has hard links. It takes no lock, so a process that is paused or killed holds up no other.
+// A Folder is a Store on a file system that has hard links. But for FUSE it takes no lock, so a process that is paused or killed holds up no other.
 type Folder struct {
 	fsys disk.FS
 	root string
 	// Private has the top folder made so that only this user can enter it, if it does not exist yet.
 	Private bool
-	// FUSE says that a rename which fails may delete its target, as under libfuse. See swapAlone.
-	FUSE bool
+	// User is who writes. Only root, or 0, can keep the owner of the pointer.
+	User int
+	Volume
 
 	making   sync.Mutex // held to make a folder
 	mu       sync.Mutex
@@ -105,7 +106,7 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBytes]byte) }}
 
 // write makes a new file durably, but for its name.
 func (f *Folder) write(ctx context.Context, name string, size int64, body io.Reader) (err error) {
-	model, err := f.model()
+	model, err := f.ownModel()
 	if err != nil {
 		return err
 	}
@@ -246,9 +247,12 @@ func (f *Folder) Swap(ctx context.Context, key, version string, data []byte) err
 			return lostRace(err)
 		}
 		rival, err := disk.ReadFile(f.fsys, claim)
-		if err == nil {
-			err = f.fsys.Remove(staged(rival))
+		if err != nil {
+			return lostRace(err)
+		} else if len(rival) == 0 {
+			return lockedOut(key, claim)
 		}
+		err = f.fsys.Remove(staged(rival))
 		if err != nil && !disk.Missing(err) {
 			return err
 		}
@@ -276,7 +280,7 @@ func (f *Folder) Swap(ctx context.Context, key, version string, data []byte) err
 	return err
 }
 
-// lostRace explains a staged file that has gone.
+// lostRace explains a staged file or a claim that has gone.
 func lostRace(err error) error {
 	if disk.Missing(err) {
 		return ErrCondition

@@ -10,11 +10,16 @@ import (
 
 // swapAlone ends a Swap on FUSE, where no writer may make another's rename fail. If the target of a rename is open, libfuse hides it
 // before it finds that the source is gone, and then deletes it. So the version's one claim is a lock, which no other writer breaks.
+// It is an empty file, by which a writer that reaches the folder in another way knows it.
 //
 // The winner's claim stays until the next version has been replaced, to stop a writer whose mount still shows the old bytes.
 func (f *Folder) swapAlone(ctx context.Context, key, version, staged, claim string) error {
-	if err := f.link(staged, claim); errors.Is(err, ErrCondition) {
-		return fmt.Errorf("%w: another command is writing %s; if none is running, one was killed, so delete %s", err, key, claim)
+	lock := strings.TrimSuffix(staged, ".tmp") + "-lock.tmp"
+	defer f.fsys.Remove(lock)
+	if err := f.write(ctx, lock, 0, nil); err != nil {
+		return err
+	} else if err := f.link(lock, claim); errors.Is(err, ErrCondition) {
+		return lockedOut(key, claim)
 	} else if err != nil {
 		return lostRace(err)
 	}
@@ -38,11 +43,6 @@ func (f *Folder) swapAlone(ctx context.Context, key, version, staged, claim stri
 	return f.fsys.SyncDir(folder)
 }
 
-// onFUSE reports whether a folder lies, or would lie, on a FUSE file system.
-func onFUSE(folder string) bool {
-	fuse, err := isFUSE(folder)
-	if parent := path.Dir(folder); err != nil && parent != folder {
-		return onFUSE(parent)
-	}
-	return fuse
+func lockedOut(key, claim string) error {
+	return fmt.Errorf("%w: another command is writing %s; if none is running, one was killed, so delete %s", ErrCondition, key, claim)
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -22,7 +23,7 @@ func Open(ctx context.Context, rawURL string, o backend.Options) (Store, error) 
 			return nil, err
 		}
 		folder, err := NewFolder(disk.OS, path)
-		folder.FUSE = onFUSE(folder.root)
+		folder.User, folder.Volume = os.Geteuid(), volumeFor(folder.root)
 		return folder, err
 	}
 	switch scheme, location := backend.InStore(rawURL); scheme {
