@@ -13,31 +13,6 @@ import (
 	"mete/internal/source/sourcetest"
 )
 
-// With no roster, the new runs have never seen it in a seat.
-func TestAHolderThatIsCutOffAcrossAReleaseIsWaitedFor(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(churnChunks, "monday"))
-		nodes, flags := f.Joiners(5), []string{"--members", "5"}
-		away, rest := nodes[0], nodes[1:]
-		away.Get(append(flags, slowly...)...)
-		rest.Get(flags...)
-		rest.AwaitDone()
-		away.Await(`"role":"member"`)
-		f.Net.Pause(away.Name)
-		f.Vault.Put("a", Chunks(churnChunks, "tuesday"))
-		for _, p := range rest {
-			p.Stop()
-			p.Get(flags...)
-		}
-		rest.AwaitDone()
-		var broken error
-		if Until(rest[0].Exited) {
-			broken = errors.New("the others have left without it")
-		}
-		knownbug.Expect(f, "release-forgets-holder", broken)
-	})
-}
-
 // As under a new roster, no member is left to sign anything in the new job.
 func TestAFinishedFollowerServesALateOneAfterTheSealIsRemoved(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {

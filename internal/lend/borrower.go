@@ -20,7 +20,7 @@ const (
 	mostLoans = 4
 	// The gap between calls doubles from the first to the longest, and starts again whenever a loan has brought pieces and ended.
 	firstGap, longestGap = 10 * time.Millisecond, time.Second
-	// firstRound is how long loans are left alone before they are compared. It doubles whenever a round brings no piece, so the slowest link gets one through.
+	// firstRound is how long loans are left alone before they are compared. It doubles whenever a round ends with no piece while one is on its way, so the slowest link gets one through.
 	firstRound = 5 * time.Second
 	// A node calls other regions once its loans have brought no piece for dryAfter. It also tries one in each farEvery, in case all those near it are slow on purpose.
 	dryAfter, farEvery = time.Second, 30 * time.Second
@@ -188,7 +188,7 @@ func (r *round) judge(loans []*loan, pieces int64) {
 			l.end()
 		}
 	}
-	if len(old) > 0 && pieces == r.pieces {
+	if pieces == r.pieces && slices.ContainsFunc(old, func(l *loan) bool { return l.unansweredFor() > r.length/2 }) {
 		r.length *= 2
 	} else if pieces-r.pieces > 8*mostLoans {
 		r.length = max(r.length/2, firstRound)

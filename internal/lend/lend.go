@@ -16,7 +16,7 @@
 //
 //	greeting  the table's ID (32 bytes), the borrower's job (32), its address
 //	answer    a verdict (1), a count (1), and so many addresses of other borrowers
-//	request   an entry of the table (4); or pinned (4), and a root (32) that the seal's trailer has
+//	request   an entry of the table (4); or pinned (4), and a root (32) that the seal's trailer has; or content (4), which gets no reply
 //	reply     a verdict (1), and if that is granted, the extent's bytes
 //
 // An address is its length (1) and its text.
@@ -47,8 +47,16 @@ const (
 	later           // the lender has too many borrowers, or has yet to get the bytes
 )
 
-// pinned stands for an entry in a request for a page of the table, or for a marker. The table lists neither.
-const pinned = math.MaxUint32
+// These take the place of an entry in a request.
+const (
+	// pinned asks for a page of the table, or for a marker. The table lists neither.
+	pinned = math.MaxUint32
+	// content says that the borrower has had all its replies, and has nothing to ask for now.
+	content = pinned - 1
+)
+
+// errContent is what a finder makes of that word.
+var errContent = errors.New("the borrower wants nothing now")
 
 // ErrLater is a Copy's error for bytes that its job has yet to get.
 var ErrLater = errors.New("the piece has not come yet")
@@ -111,7 +119,9 @@ func (f *finder) next(in *bufio.Reader) (piece int, e dataset.Extent, err error)
 		return 0, e, err
 	}
 	j, entry := f.job, binary.BigEndian.Uint32(head[:])
-	if entry == pinned {
+	if entry == content {
+		return 0, e, errContent
+	} else if entry == pinned {
 		var root dataset.Hash
 		_, err = io.ReadFull(in, root[:])
 		first, end := j.Pages()

@@ -41,17 +41,20 @@ const (
 	idleLimit = time.Minute
 	// pause is longer than a borrower needs to call again, or to send its next request.
 	pause = 2 * time.Second
+	// returnWithin allows for a borrower to restart, or to call again after its link has broken.
+	returnWithin = 30 * time.Second
 )
 
 // A Lender answers the calls for loans that come to one Host. The zero value has nothing to lend.
 type Lender struct {
-	host     *mesh.Host
-	lastSent atomic.Pointer[time.Time]
+	host    *mesh.Host
+	hasLent atomic.Bool
 
 	mu      sync.Mutex
 	running *offer
 	kept    map[dataset.Hash]*offer // by table
 	turns   []*turn
+	expects time.Time // until when some borrower is likely to ask again
 }
 
 // An offer is a copy that is on loan, or may be.
@@ -75,11 +78,12 @@ type offer struct {
 
 // A turn is one borrower's use of a slot.
 type turn struct {
-	of     *offer
-	member bool
-	began  time.Time
-	pieces atomic.Int64 // how many it has been sent, by their bytes
-	end    context.CancelFunc
+	of      *offer
+	member  bool
+	began   time.Time
+	pieces  atomic.Int64 // how many it has been sent, by their bytes
+	content atomic.Bool  // that was the borrower's last word
+	end     context.CancelFunc
 }
 
 // AnswerAt has the Lender take a Host's calls for loans. It must come before anything is offered.
@@ -127,12 +131,22 @@ func (l *Lender) change(alter func()) {
 }
 
 // HasLent reports whether any borrower has been sent bytes.
-func (l *Lender) HasLent() bool { return l.lastSent.Load() != nil }
+func (l *Lender) HasLent() bool { return l.hasLent.Load() }
 
-// Busy reports whether some borrower has been sent bytes just now, and so is likely to want more.
+// Busy reports whether some borrower wants something, or is likely to again soon. One that is silent may only have stalled.
 func (l *Lender) Busy() bool {
-	last := l.lastSent.Load()
-	return last != nil && time.Since(*last) < pause
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().Before(l.expects) || slices.ContainsFunc(l.turns, func(t *turn) bool { return !t.content.Load() })
+}
+
+// expect keeps the Lender Busy for at least so long.
+func (l *Lender) expect(within time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if until := time.Now().Add(within); until.After(l.expects) {
+		l.expects = until
+	}
 }
 
 // answer is the mesh.Service for Protocol.
@@ -168,7 +182,9 @@ func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 		greeting = appendAddress(greeting, other)
 	}
 	if _, err := conn.Write(greeting); err == nil && v == granted {
-		l.serve(ctx, c, t, in, conn)
+		if l.serve(ctx, c, t, in, conn); !t.content.Load() {
+			l.expect(returnWithin)
+		}
 	}
 }
 
@@ -280,7 +296,12 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 		defer close(replies)
 		for f := (finder{job: c.Job()}); ; {
 			piece, e, err := f.next(in)
-			if err != nil || room.Acquire(ctx, int64(e.Size)) != nil {
+			if err == errContent {
+				t.content.Store(true)
+				continue
+			} else if err != nil {
+				return
+			} else if t.content.Store(false); room.Acquire(ctx, int64(e.Size)) != nil {
 				return
 			}
 			r := &reply{verdict: lacking, size: e.Size, ready: make(chan struct{})}
@@ -295,7 +316,8 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 		if r.verdict == granted {
 			for slice := range slices.Chunk(r.data, writeSize) {
 				if _, err := out.Write(slice); err == nil {
-					l.lastSent.Store(new(time.Now()))
+					l.hasLent.Store(true)
+					l.expect(pause)
 					idle.Reset(idleLimit)
 				}
 			}

@@ -3,6 +3,7 @@ package lend
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -53,7 +54,8 @@ type loan struct {
 	window    int
 	arrived   int // bytes, since windowAt
 	windowAt  time.Time
-	early     int // pieces in a row that its lender has yet to get
+	early     int       // pieces in a row that its lender has yet to get
+	heardAt   time.Time // when the last answer was complete, or it began to wait for one
 }
 
 // An order is a piece that has been asked for.
@@ -138,6 +140,7 @@ func (l *loan) hear(in *bufio.Reader) error {
 func (l *loan) ask(ctx context.Context, conn io.Writer, orders chan<- *order) {
 	requests := bufio.NewWriter(conn) // which keeps its first error
 	next, lastNew, lastAsked := rand.IntN(l.Job.Layout.Pieces()), time.Now(), time.Now()
+	wanting := true // as the lender sees it
 	for ctx.Err() == nil {
 		var o *order
 		room, idle, resting := l.state()
@@ -149,11 +152,16 @@ func (l *loan) ask(ctx context.Context, conn io.Writer, orders chan<- *order) {
 			}
 		}
 		if o != nil {
-			next, lastAsked = o.piece+1, time.Now()
+			next, lastAsked, wanting = o.piece+1, time.Now(), true
 			orders <- o
 			requests.Write(appendRequests(requests.AvailableBuffer(), l.Job, o.piece, o.wants))
 			continue
-		} else if requests.Flush() != nil || idle && time.Since(lastAsked) > 2*pause {
+		}
+		if wanting && idle && !resting {
+			wanting = false
+			requests.Write(binary.BigEndian.AppendUint32(requests.AvailableBuffer(), content))
+		}
+		if requests.Flush() != nil || idle && time.Since(lastAsked) > 2*pause {
 			return
 		}
 		answered := l.answered
@@ -176,6 +184,16 @@ func (l *loan) state() (room, idle, resting bool) {
 		l.early = 0
 	}
 	return l.waiting < max(l.window, 2*l.Job.Layout.PieceSize()) && l.prefilled < mostPrefilled, l.waiting == 0, resting
+}
+
+// unansweredFor is how long the loan has waited for its next answer. A lender that has nothing yet says so at once.
+func (l *loan) unansweredFor() time.Duration {
+	l.own.Lock()
+	defer l.own.Unlock()
+	if l.waiting == 0 {
+		return 0
+	}
+	return time.Since(l.heardAt)
 }
 
 // pick reserves the next piece that the job wants and the lender may have. It returns nil if there is none.
@@ -215,7 +233,9 @@ func (l *loan) order(piece int) *order {
 	}
 	l.own.Lock()
 	defer l.own.Unlock()
-	l.skipped.Add(piece)
+	if l.skipped.Add(piece); l.waiting == 0 {
+		l.heardAt = time.Now()
+	}
 	if l.waiting += o.bytes; o.have != nil {
 		l.prefilled += at.Size
 	}
@@ -251,6 +271,7 @@ func (l *loan) receive(in *bufio.Reader, o *order) (whole verdict, err error) {
 func (l *loan) heard(o *order, v verdict) {
 	l.own.Lock()
 	defer l.own.Unlock()
+	l.heardAt = time.Now()
 	if l.waiting -= o.bytes; v == granted {
 		l.early, l.arrived = 0, l.arrived+o.bytes
 	} else if v == later {

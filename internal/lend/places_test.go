@@ -45,7 +45,9 @@ func TestABorrowerGoesOnSoonAfterItsLenderReturns(t *testing.T) {
 		s.keepBorrowing(borrower)
 		time.Sleep(85 * time.Second)
 		s.net.Heal()
-		knownbug.Expect(s, "borrowers-overlook-returned-members", lacksAfter(30*time.Second, borrower))
+		if err := lacksAfter(30*time.Second, borrower); err != nil {
+			s.Error(err)
+		}
 	})
 }
 
@@ -87,5 +89,18 @@ func TestOneFollowerCannotKeepEverySlot(t *testing.T) {
 		}
 		s.keepBorrowing(borrower)
 		knownbug.Expect(s, "one-follower-takes-all-loans", lacksAfter(3*time.Minute, borrower))
+	})
+}
+
+func TestALenderIsSoonFreeOfABorrowerThatHasFinished(t *testing.T) {
+	onSite(t, 30, func(s *site) {
+		holder, borrower, lender := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{}), new(Lender)
+		lender.AnswerAt(holder.host)
+		defer lender.Run(holder, func() bool { return true })()
+		borrower.lenders = []mesh.Target{holder.address()}
+		s.borrow(time.Minute, borrower)
+		if time.Sleep(pause + rest); lender.Busy() {
+			s.Error("the lender is still busy")
+		}
 	})
 }

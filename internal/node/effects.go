@@ -127,8 +127,8 @@ func (n *Node) start(effect step.Effect) {
 	case step.Waiting:
 		n.workers.Go(func() { n.reportWait(e.Reason, func() bool { return n.waitsFor(e.Reason) }) })
 		if status := n.core.Status(); len(n.links) == 0 || status.Deserted {
-			reads := !n.cfg.Follows() || n.job.Seats
-			n.reads.StopIfUnreadable(func() bool { return reads && status.Deserted && status.Departed > 0 && n.waitsFor(e.Reason) })
+			began, reads := time.Now(), !n.cfg.Follows() || n.job.Seats
+			n.reads.StopIfUnreadable(func() bool { return reads && status.Deserted && n.awaitDeparture(e.Reason, began) })
 		}
 		if n.cfg.Linger == Forever && n.core.InSecondTry() {
 			n.endTry(errors.New("a file does not match its checksum, and the second try has come to a halt: "+e.Reason),

@@ -71,14 +71,66 @@ func (l *loans) Whole() bool {
 	return l.core.HeldBytes() == l.job.Layout.Bytes() && len(l.job.TableGaps) == 0
 }
 
+// ReadExtent has the core check a piece whose bytes do not match the seal, since a borrower has no way to complain.
 func (l *loans) ReadExtent(piece int, e dataset.Extent, buf []byte) error {
+	if err := l.readHeld(piece, e.At, buf); err != nil {
+		return err
+	}
+	root := l.job.ExtentRoot(e, buf)
+	suspects, sound := []int{piece}, false
+	if l.job.Layout.Piece(piece).Pack {
+		listed, pages, err := l.listedRoot(piece, e)
+		suspects, sound = append(suspects, pages...), root == listed || err != nil // the borrower checks it in any case
+	} else {
+		l.mu.Lock()
+		sound = l.core.Sealed(piece, root)
+		l.mu.Unlock()
+	}
+	if sound {
+		return nil
+	}
+	for _, suspect := range suspects {
+		l.step(step.Unreadable{Piece: suspect})
+	}
+	return lend.ErrLater
+}
+
+func (l *loans) readHeld(piece, offset int, buf []byte) error {
 	l.mu.Lock()
 	held := l.core.Lends(piece)
 	l.mu.Unlock()
 	if !held {
 		return lend.ErrLater
 	}
-	return l.pieces.ReadAt(piece, e.At, buf)
+	return l.pieces.ReadAt(piece, offset, buf)
+}
+
+// listedRoot reads the root of one file of a pack from the seal's table, and says which pages it is on. The core keeps only the whole pack's root.
+func (l *loans) listedRoot(piece int, e dataset.Extent) (root dataset.Hash, pages []int, err error) {
+	nth := 0
+	for other := range l.job.Layout.Extents(piece) {
+		if other == e {
+			break
+		}
+		nth++
+	}
+	first, _ := l.job.Pages()
+	at, size := -1, l.job.Layout.PieceSize()
+	for n, offset := range l.job.TableOffsets(piece) {
+		if n == nth {
+			at = offset
+			break
+		}
+	}
+	if at < 0 { // it is a marker
+		return root, nil, lend.ErrLater
+	}
+	for rest := root[:]; len(rest) > 0 && err == nil; {
+		page, length := first+at/size, min(len(rest), size-at%size)
+		pages, err = append(pages, page), l.readHeld(page, at%size, rest[:length])
+		at, rest = at+length, rest[length:]
+	}
+	return root, pages, err
 }
 
 func (l *loans) NeedsLoan() bool {

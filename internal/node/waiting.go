@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 )
 
@@ -56,4 +57,21 @@ func (n *Node) waitsFor(reason string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.core.Status().Waiting == reason
+}
+
+// unseenDeparture is how long a node takes missing peers to be late. They may also have failed before it could meet them.
+const unseenDeparture = time.Minute
+
+// awaitDeparture returns true once the peers that a wait is for may have exited, and false if that wait ends first.
+func (n *Node) awaitDeparture(reason string, began time.Time) bool {
+	for {
+		n.mu.Lock()
+		s := n.core.Status()
+		n.mu.Unlock()
+		if s.Waiting != reason || s.Departed > 0 || time.Since(began) >= unseenDeparture {
+			return s.Waiting == reason
+		} else if backoff.Sleep(n.ctx, time.Second) != nil {
+			return false
+		}
+	}
 }

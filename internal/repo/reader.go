@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -172,13 +173,22 @@ func (s *releaseSource) Open(ctx context.Context, f dataset.File, off, n int64) 
 		return nil, backend.Mark(err, backend.ErrNotSent)
 	}
 	answer, err := s.Vault.Open(ctx, dataset.File{Name: string(at.Key), Size: at.Key.Size()}, at.Offset+off, n)
-	if errors.Is(err, source.ErrChanged) || source.Absent(err) {
+	if showsLoss(err, at.Offset+off >= at.Key.Size()) {
 		return nil, lostObject{f.Name, at.Key, err}
 	} else if err != nil {
 		return nil, err
 	}
 	answer.Immutable = true
 	return answer, nil
+}
+
+// showsLoss reports whether a read has failed because its object is missing or has the wrong size.
+// A server refuses a read past the end of a sound object too. Only a folder, which is sent no request, never does.
+func showsLoss(err error, pastEnd bool) bool {
+	if pastEnd && !errors.Is(err, backend.ErrNotSent) {
+		return backend.RefusedWith(err, http.StatusNotFound) || backend.RefusedWith(err, http.StatusGone)
+	}
+	return errors.Is(err, source.ErrChanged) || source.Absent(err)
 }
 
 // A lostObject is ErrNoRelease. It hides that its cause is a source.ErrChanged, since no upload is under way that could be waited for.

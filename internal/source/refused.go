@@ -32,7 +32,8 @@ type sweep struct {
 	billed bool // the vault may have billed a question, so no more are asked
 }
 
-// FindRefused returns the error for a file that this peer lacks, and that the vault will let nobody read, such as an archived object.
+// FindRefused returns the error for a file that this peer lacks, and that the vault will let nobody read, such as an archived object
+// or one that a repository has lost.
 // It is for a peer that waits for others, which may have left because of that very file.
 //
 // It first asks about any files that were listed as archived. Then, while mayAsk reports true, it asks about each lacking file of a tree,
@@ -102,14 +103,16 @@ func (r *Reader) servesOthers(ctx context.Context, files []dataset.File, mayAsk 
 	return r.Arrivals() > 0
 }
 
-// denial returns the vault's denial of a file, if it gives that twice: some limits on connections answer 403 too.
+// denial returns the vault's denial of a file, or its word that the file's object is lost, if it gives that twice: some limits on connections answer 403 too.
 // It reports false if it had to give up.
 func (r *Reader) denial(ctx context.Context, f dataset.File, mayAsk func() bool) (known bool, err error) {
 	for failures, denied := 0, false; !r.sweep.billed && r.sweep.pace.Wait(ctx) == nil && mayAsk(); failures++ {
-		switch err := r.askPastEnd(ctx, f); {
-		case errors.Is(err, ErrDenied) && denied:
+		err := r.askPastEnd(ctx, f)
+		// A repository's objects never change. Any other file that is missing belongs to a new version, which the watch of the vault finds.
+		switch refused := errors.Is(err, ErrDenied) || f.Object != "" && errors.Is(err, ErrNotFound); {
+		case refused && denied:
 			return true, err
-		case errors.Is(err, ErrDenied):
+		case refused:
 			denied = true
 			fallthrough
 		case err != nil && !Fatal(err):

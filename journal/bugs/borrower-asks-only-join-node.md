@@ -6,6 +6,6 @@
 
 **Cause.** A node learns addresses from the nodes of its own job. A follower with a part or an old release has a job of its own, so it knows only the addresses in `--join`.
 
-**Open.** A borrower should come to know the fleet as any other node does, and keep what it knows.
+**Fix.** Such a follower asks a node of `--join` whom it has met, about 5 s after its start and then every ten minutes. It keeps the answers in the directory that both the swarm and the loans draw on. They are entered as too old to be passed on, so the address of a node that has gone cannot circulate.
 
-**Test.** `TestABorrowerLooksBeyondTheNodeThatItJoinedBy` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestABorrowerLooksBeyondTheNodeThatItJoinedBy` in internal/fleettest/nightly.

@@ -6,6 +6,6 @@
 
 **Cause.** Each follower fills its four loans with other followers, which have nothing. Only the end of a round drops such a loan, and each round that brings no piece is twice as long as the last.
 
-**Open.** A round should grow only for a loan that is waiting for bytes.
+**Fix.** A round grows only if some loan has waited for one answer for half of it, as on a slow link. A lender that has nothing says so at once.
 
-**Test.** `TestABorrowerGoesOnSoonAfterItsLenderReturns` in internal/lend is expected to fail.
+**Test.** `TestABorrowerGoesOnSoonAfterItsLenderReturns` in internal/lend.

@@ -6,6 +6,6 @@
 
 **Cause.** A node stays for borrowers only while some write to one has ended within the last two seconds. Package leave, which has the rule for followers, knows nothing of loans.
 
-**Open.** An open loan should count as a follower that is fetching.
+**Fix.** A lender counts a borrower as fetching until that says it has nothing more to ask for, which is a new word in a loan. If a call ends without that word, the lender stays for 30 s, as for any follower whose link has broken.
 
-**Test.** `TestAGetStaysForABorrowerThatStalls` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestAGetStaysForABorrowerThatIsAwayForAMoment` in internal/fleettest/nightly, and `TestALenderIsSoonFreeOfABorrowerThatHasFinished` in internal/lend.

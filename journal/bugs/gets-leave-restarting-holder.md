@@ -6,6 +6,6 @@
 
 **Cause.** A partner is given up after 30 s of refusals. A `get` answers for no job until it has looked at the vault and imported its saved data, so one that is starting looks like one that has gone.
 
-**Open.** A `get` should listen from its first moment, and say that it is starting.
+**Fix.** If the last run ended unfinished and had partners, the next binds its port as soon as it has the lock, and answers nothing until it has a job. Its partners take it for a paused node. After ten minutes with no job it frees the port. See [the design](../waits-across-restarts.md).
 
-**Test.** `TestGetsStayForAHolderThatIsSlowToStartAgain` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestWithNoRosterGetsStayForTheLastHolderThroughRestarts` in internal/fleettest/nightly.

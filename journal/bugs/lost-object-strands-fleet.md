@@ -6,6 +6,10 @@
 
 **Cause.** A waiting peer asks the vault about each file that it lacks, but stops only for a denial. A repository also gives one error for a missing object and for the refusal that a sound object gives to that question.
 
-**Open.** A waiting peer should stop for any answer that would have stopped it as the file's reader.
+**Fix.** A waiting peer also stops if the repository twice says that an object is missing, provided that it serves others. A refusal of a byte past the end of a sound object no longer counts as a loss.
+A peer used to ask only if it had seen another exit. About one fleet in ten showed that the readers can fail before they have met anybody, so a peer also asks once it has been deserted for a minute.
+That costs a node which waits for late peers up to one request a second, once for each file that it lacks.
 
-**Test.** `TestEveryGetStopsIfItsReleaseHasLostAnObject` in internal/fleettest/nightly is expected to fail.
+**Left.** Over HTTP that question cannot show that an object has been cut short. Only the peers that read such an object fail.
+
+**Test.** `TestEveryGetStopsIfItsReleaseHasLostAnObject` in internal/fleettest/nightly.

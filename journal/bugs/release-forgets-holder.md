@@ -6,7 +6,9 @@
 
 **Cause.** A node stays for those that it has seen in a seat of this version. A new run has seen nobody.
 
-**A limit.** Recording the holders on disk was weighed. A silent holder is waited for without end, and where there is no roster machines vanish for good.
-One of those would then hold every later night, with no `fleet remove` to end that. A clock would only move the hour. Agents, or a roster, avoid it.
+**Fix.** This was first listed as a limit: a silent holder is waited for without end, and where there is no roster machines vanish for good. But that rules out only an endless wait.
+A run of a new version now stays for the last run's unfinished holders until ten minutes after its start. See [the design](../waits-across-restarts.md).
 
-**Test.** `TestAHolderThatIsCutOffAcrossAReleaseIsWaitedFor` in internal/fleettest is expected to fail.
+**A limit.** A holder that stays away for longer is still left behind. One case of the test marks that.
+
+**Test.** `TestWithNoRosterGetsStayForTheLastHolderThroughRestarts` in internal/fleettest/nightly.

@@ -6,6 +6,6 @@
 
 **Cause.** A node with no roster keeps its partners only in memory. Once it has the whole copy it takes no seat, so it finds none again.
 
-**Open.** The unfinished holders should be recorded with the job, and taken up after a restart.
+**Fix.** A note beside the output names the unfinished holders, and the next run of the same job stays for them as the last did. See [the design](../waits-across-restarts.md).
 
-**Test.** `TestRestartedGetsStayForAPausedHolder` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestWithNoRosterGetsStayForTheLastHolderThroughRestarts` in internal/fleettest/nightly.

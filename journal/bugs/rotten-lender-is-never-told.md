@@ -6,6 +6,6 @@
 
 **Cause.** A node lends the bytes of its running job without hashing them. The borrower rejects them and hangs up, and a loan has no message that would say why.
 
-**Open.** The lender should hash what it sends, and treat a piece that fails as lost.
+**Fix.** The lender hashes what it sends. If that does not match the seal, it answers `later` and has its core check the piece, which starts the usual repair. The core forgets the roots of a finished pack's files, so those are read from the seal's table.
 
-**Test.** `TestALenderRepairsARottenPieceThatABorrowerAsksFor` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestALenderRepairsARottenPieceThatABorrowerAsksFor` in internal/fleettest/nightly.

@@ -2,12 +2,10 @@ package nightly
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,29 +18,36 @@ import (
 
 var thinLink = []string{"--download-limit", "10kB"}
 
-// stranded returns an error unless all these gets say done.
-func stranded(peers ...*Peer) error {
-	for _, p := range peers {
-		if !Until(func() bool { return p.Count(DoneEvent) > 0 }) {
-			return fmt.Errorf("%s still waits", p.Name)
-		}
+func TestAGetStaysForABorrowerThatIsAwayForAMoment(t *testing.T) {
+	t.Parallel()
+	flags := append(thinLink, "--release", "current", "--include", "/large")
+	for name, interrupt := range map[string]func(*Peer){
+		"paused": func(p *Peer) {
+			p.Fleet().Net.Pause(p.Name)
+			time.Sleep(15 * time.Second)
+			p.Fleet().Net.Heal()
+		},
+		"restarted": func(p *Peer) {
+			p.Stop()
+			time.Sleep(15 * time.Second)
+			p.Get(flags...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 2, func(f *Fleet) {
+				r, follower := releaser{Fleet: f}, f.Followers(1)[0]
+				r.publish("A", "A")
+				follower.Get(flags...)
+				f.Peers.Get("--release", "current")
+				f.Peers.Await(DoneEvent)
+				time.Sleep(5 * time.Second)
+				interrupt(follower)
+				follower.AwaitExit(0)
+				r.expectPart(follower.Out, "large")
+				f.Peers.AwaitExit(0)
+			})
+		})
 	}
-	return nil
-}
-
-func TestAGetStaysForABorrowerThatStalls(t *testing.T) {
-	Run(t, 2, func(f *Fleet) {
-		r, follower := releaser{Fleet: f}, f.Followers(1)[0]
-		r.publish("A", "A")
-		follower.Get(append(thinLink, "--release", "current", "--include", "/large")...)
-		f.Peers.Get("--release", "current")
-		f.Peers.Await(DoneEvent)
-		time.Sleep(5 * time.Second)
-		f.Net.Pause(follower.Name)
-		time.Sleep(15 * time.Second)
-		f.Net.Heal()
-		knownbug.Expect(f, "gets-leave-borrowing-follower", stranded(follower))
-	})
 }
 
 func TestABorrowerLooksBeyondTheNodeThatItJoinedBy(t *testing.T) {
@@ -60,26 +65,29 @@ func TestABorrowerLooksBeyondTheNodeThatItJoinedBy(t *testing.T) {
 		entry.Stop()
 		r.publish("B", "B")
 		r.reach("B", nodes[1:]...)
-		var broken error
-		if !Until(func() bool { return isOn(follower, "B") }) {
-			broken = errors.New("it lacks a release that two agents have")
-		}
-		knownbug.Expect(f, "borrower-asks-only-join-node", broken)
+		r.reach("B", follower)
 	})
 }
 
 func TestALenderRepairsARottenPieceThatABorrowerAsksFor(t *testing.T) {
-	runReleases(t, 1, nil, func(r releaser) {
-		follower := r.Followers(1)[0]
-		large, err := os.OpenFile(filepath.Join(r.Peers[0].Out, "current/large"), os.O_WRONLY, 0)
-		r.Must(err)
-		before, err := large.Stat()
-		r.Must(err)
-		_, err = large.WriteAt([]byte("rot"), releaseChunks*ChunkSize/2)
-		r.Must(errors.Join(err, large.Close(), os.Chtimes(large.Name(), time.Time{}, before.ModTime())))
-		follower.Get("--release", "current", "--include", "/large")
-		knownbug.Expect(r, "rotten-lender-is-never-told", stranded(follower))
-	})
+	t.Parallel()
+	for part, rotten := range map[string]string{"large": "large", "small": "small/7"} {
+		t.Run(part, func(t *testing.T) {
+			runReleases(t, 1, nil, func(r releaser) {
+				r.publishWithSmallFiles("B", 20)
+				r.reach("B", r.Peers...)
+				file, err := os.OpenFile(filepath.Join(r.Peers[0].Out, "current", rotten), os.O_WRONLY, 0)
+				r.Must(err)
+				before, err := file.Stat()
+				r.Must(err)
+				_, err = file.WriteAt([]byte("rotten bytes"), before.Size()/2)
+				r.Must(errors.Join(err, file.Close(), os.Chtimes(file.Name(), time.Time{}, before.ModTime())))
+				follower := r.Followers(1)[0]
+				follower.Get("--release", "current", "--include", "/"+part, "--include", "/"+part+"/**").AwaitExit(0)
+				r.expectPart(follower.Out, part)
+			})
+		})
+	}
 }
 
 func TestEveryGetStopsIfItsReleaseHasLostAnObject(t *testing.T) {
@@ -96,11 +104,7 @@ func TestEveryGetStopsIfItsReleaseHasLostAnObject(t *testing.T) {
 			return err
 		}))
 		f.Peers.Get("--release", "B")
-		var broken error
-		if !Until(func() bool { return !slices.ContainsFunc(f.Peers, func(p *Peer) bool { return !p.Exited() }) }) {
-			broken = errors.New("some members still wait for those that have failed")
-		}
-		knownbug.Expect(f, "lost-object-strands-fleet", broken)
+		f.Peers.AwaitFailure("the repository lacks")
 	})
 }
 
@@ -117,35 +121,99 @@ func awaitLastHolder(f *Fleet) (last *Peer, rest Peers, flags []string) {
 	return last, rest, flags
 }
 
-// leftEarly returns an error if any of these gets has exited.
-func leftEarly(peers Peers) error {
-	if at := slices.IndexFunc(peers, func(p *Peer) bool { return p.Exited() }); at >= 0 {
-		return fmt.Errorf("%s has left", peers[at].Name)
-	}
-	return nil
-}
-
-func TestGetsStayForAHolderThatIsSlowToStartAgain(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		last, rest, flags := awaitLastHolder(f)
-		f.Vault.Refuse(http.StatusServiceUnavailable)
-		last.Stop()
-		last.Get(flags...)
-		time.Sleep(time.Minute)
-		knownbug.Expect(f, "gets-leave-restarting-holder", leftEarly(rest))
-	})
-}
-
-func TestRestartedGetsStayForAPausedHolder(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		last, rest, flags := awaitLastHolder(f)
-		f.Net.Pause(last.Name)
-		for _, p := range rest {
-			p.Stop()
-			p.Get(flags...)
-			p.AwaitDone()
+// expectStaying lets some time pass, in which none of these gets may exit.
+func expectStaying(peers Peers, d time.Duration) {
+	time.Sleep(d)
+	for _, p := range peers {
+		if p.Fleet().Helper(); p.Exited() {
+			p.Fatalf("has left")
 		}
-		time.Sleep(2 * time.Minute)
-		knownbug.Expect(f, "restarted-gets-forget-paused-holder", leftEarly(rest))
-	})
+	}
+}
+
+// expectLeaving lets some time pass, soon after which all these gets must have exited.
+func expectLeaving(peers Peers, d time.Duration) {
+	time.Sleep(d)
+	peers.AwaitExit(0)
+}
+
+// rerun stops each get in turn, and runs it again.
+func rerun(peers Peers, flags ...string) {
+	for _, p := range peers {
+		p.Stop()
+		p.Get(flags...)
+	}
+	peers.AwaitDone()
+}
+
+func TestWithNoRosterGetsStayForTheLastHolderThroughRestarts(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(f *Fleet, last *Peer, rest Peers, flags []string){
+		"it is slow to start again": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			f.Vault.Refuse(http.StatusServiceUnavailable)
+			last.Stop()
+			last.Get(flags...)
+			expectStaying(rest, time.Minute)
+			f.Vault.Intercept(nil)
+			last.AwaitDone()
+			expectLeaving(rest, 0)
+		},
+		"it can never start again": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			last.Stop()
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+				if reader, _, _ := r.BasicAuth(); reader == last.Name {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					vault.ServeHTTP(w, r)
+				}
+			})
+			last.Get(flags...)
+			expectLeaving(rest, 10*time.Minute)
+		},
+		"it is paused while they restart": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			f.Net.Pause(last.Name)
+			rerun(rest, flags...)
+			expectStaying(rest, 2*time.Minute)
+			f.Net.Heal()
+			last.AwaitDone()
+			expectLeaving(rest, 0)
+		},
+		"it is paused across a release": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			f.Net.Pause(last.Name)
+			f.Vault.Put("a", Chunks(100, "tuesday"))
+			rerun(rest, flags...)
+			expectStaying(rest, 2*time.Minute)
+			f.Net.Heal()
+			rerun(Peers{last}, flags...)
+			expectLeaving(rest, 0)
+		},
+		"it vanishes before a release": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			f.Net.Pause(last.Name)
+			f.Vault.Put("a", Chunks(100, "tuesday"))
+			rerun(rest, flags...)
+			expectStaying(rest, 9*time.Minute)
+			var broken error
+			if Until(rest[0].Exited) {
+				broken = errors.New("after ten minutes the others leave without it")
+			}
+			knownbug.Expect(f, "release-forgets-holder", broken)
+			expectLeaving(rest, 0)
+			rerun(rest, flags...)
+			expectLeaving(rest, 0)
+		},
+		"it vanishes, and one run has --linger": func(f *Fleet, last *Peer, rest Peers, flags []string) {
+			f.Net.Pause(last.Name)
+			rerun(rest, append(flags, "--linger", "0")...)
+			expectLeaving(rest, 0)
+			rerun(rest, flags...)
+			expectLeaving(rest, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 0, func(f *Fleet) {
+				last, rest, flags := awaitLastHolder(f)
+				play(f, last, rest, flags)
+			})
+		})
+	}
 }

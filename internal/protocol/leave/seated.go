@@ -36,9 +36,10 @@ type neighbour struct {
 	runs   []int64 // the IDs that it has had. A seat may still show an old one
 	parted bool    // it has finished and knows that this node has, or it is gone
 
-	owed  bool // it is one from the last job, and hangs up until it has followed to this one
-	met   time.Duration
-	brief bool // it lost its seat soon after that, as to an earlier taker. It may never have seen this node in one
+	owed   bool // it is one from the last job, and hangs up until it has followed to this one
+	former bool // that job was of another version, and it has yet to show itself in this one; see Debts.Former
+	met    time.Duration
+	brief  bool // it lost its seat soon after that, as to an earlier taker. It may never have seen this node in one
 
 	stage      stage
 	link       step.LinkID
@@ -77,7 +78,7 @@ func (s *seated) meet(h wire.Holder) *neighbour {
 	if !slices.Contains(p.runs, h.ID) { // what an earlier run said no longer holds
 		p.runs, p.ID, p.Finished, p.parted = append(p.runs, h.ID), h.ID, false, h.Node.Address == ""
 	}
-	p.Finished = p.Finished || h.Finished && h.ID == p.ID
+	p.Finished, p.former = p.Finished || h.Finished && h.ID == p.ID, false
 	return p
 }
 
@@ -136,7 +137,7 @@ func (s *seated) step(now time.Duration, event step.Event, out *step.Out) {
 		}
 	case step.LinkDown:
 		if p := s.calledOn(e.Link); p != nil { // it is exiting, or works on another job
-			s.fail(p, true)
+			s.fail(p, !p.former)
 		} else if p := s.find(func(p *neighbour) bool { return p.in == e.Link }); p != nil {
 			p.in = 0
 		}
@@ -163,11 +164,11 @@ func (s *seated) onMessage(e step.Received, out *step.Out) {
 	switch m, ok := e.Message.(*wire.SeatDone); {
 	case !ok || m.Job != s.state.Job.FleetID():
 		if called != nil {
-			s.fail(called, true)
+			s.fail(called, !called.former)
 		}
 	case called != nil:
 		called.Finished, called.parted, called.refusals = m.From.Finished, called.parted || m.From.Finished, 0
-		if !called.parted {
+		if called.former = false; !called.parted {
 			called.stage, called.due = open, s.now+askEvery
 			return
 		}
@@ -209,6 +210,7 @@ func (s *seated) tend(out *step.Out) {
 			out.Emit(step.Hangup{Link: p.in})
 			p.in, p.parted = 0, p.Finished // or else it has restarted since it called
 		}
+		p.parted = p.parted || p.former && s.now >= absentAfter
 		switch {
 		case p.stage == idle && s.finished && !p.parted && s.now >= p.due:
 			p.stage, p.began = dialing, s.now
