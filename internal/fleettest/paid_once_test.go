@@ -425,8 +425,14 @@ func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			testsize.Sample(t, 3)
-			playWidely(t, seed)
+			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
+		if seed%2 == seed/2%2 || *firstSequence != 0 { // half of the usual seeds, with fleets of both sizes
+			t.Run(fmt.Sprint(seed, " with more kinds of change"), func(t *testing.T) {
+				testsize.Sample(t, 3)
+				playWidely(t, seed)
+			})
+		}
 	}
 }
 

@@ -85,6 +85,14 @@ func TestAWaitNeedsEveryAgentOnTheSameMoveOfThePointer(t *testing.T) {
 			t.Errorf("with %v moved and %s tolerated, a wait says %q", c.moved, c.tolerated, rest)
 		}
 	}
+	// Where members may lie, no one agent's move puts the others behind, and only the move that most are on counts.
+	n, view := releasedNight(3)
+	for _, r := range n.reports {
+		r.Job.Byzantine = true
+	}
+	if n.reports[0].Release.Move--; view().Unfinished("0") == "" {
+		t.Error("among liars, with one agent on an earlier move, a wait says that all are current")
+	}
 }
 
 func TestAFollowerMayKeepAPartOrAReleaseOfItsOwn(t *testing.T) {
