@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"strings"
+	"sync/atomic"
 
 	"mete/internal/disk"
 	"mete/internal/state"
@@ -10,6 +12,19 @@ import (
 
 // An agent's versions share files by hard links, so a chmod or chgrp in the version in use reaches the others too.
 // That is right when it closes a file. This file undoes it for the others when it opens one.
+// That takes a copy. If the disk has no room to spare, the file stays shared, and all versions get the new access but for
+// leave to write. A shared file has the same bytes under each name, so nobody can read more than the operator has allowed.
+
+var errStaysReadOnly = errors.New("files that versions share are read-only again, because the disk has too little room to copy them; " +
+	"make room for two copies of those files, and add the write permission again")
+
+// A parting is one pass over the other copies.
+type parting struct {
+	*standing
+	// cramped lasts for the whole pass, since an inode that one copy has on record as open must not be closed for the next.
+	cramped  atomic.Bool
+	withheld atomic.Bool // some file has lost its write bits
+}
 
 // partOpened gives an inode of its own to each file of the copy in use that has been opened further than another copy with
 // that inode allows. The grants show all such changes, so there is nothing to do while their table stays the same.
@@ -17,53 +32,111 @@ func (o *Overrides) partOpened(c *standing) (err error) {
 	if table, _ := c.fs.Stat(c.path(state.Granted)); table == o.parted && !c.unsaved {
 		return nil
 	}
+	p := &parting{standing: c}
 	for _, out := range c.others() {
 		if idle, _ := o.open(out, Policy{}); idle != nil { // its records may be lost, or it may be being pruned
-			err = cmp.Or(err, c.partFrom(idle))
+			err = cmp.Or(err, p.partFrom(idle))
 		}
 	}
 	if err = cmp.Or(err, c.save()); err == nil {
 		o.parted, _ = c.fs.Stat(c.path(state.Granted))
 	}
+	if err == nil && p.withheld.Load() {
+		return errStaysReadOnly
+	}
 	return err
 }
 
-func (c *standing) partFrom(idle *standing) error {
+// opened returns a function that says whether a file is open further than another copy with its inode allows, and gives its name there.
+func (c *standing) opened(idle *standing) func(name string, g grant) (namesake string, opened bool) {
 	moved := map[uint64]string{} // the other copy's names for the inodes that this one does not have under the same name
 	for name, there := range idle.grants.All() {
 		if g, _ := c.grants.Get(name); there.ReadOnly && g.ID != there.ID {
 			moved[there.ID] = strings.Clone(name)
 		}
 	}
-	changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+	return func(name string, g grant) (string, bool) {
 		namesake := cmp.Or(moved[g.ID], name)
 		there, _ := idle.grants.Get(namesake)
-		if g.Folder || g.Unknown || g.Refused != 0 || there.ID != g.ID || !there.ReadOnly {
+		if g.Folder || g.Unknown || g.Refused != 0 && g.Refused == there.Refused || there.ID != g.ID || !there.ReadOnly {
+			return "", false
+		}
+		allowed := readOnly(there.Left)
+		return namesake, g.Left.Perm&^allowed.Perm != 0 || narrowed(g.Left, allowed) != g.Left
+	}
+}
+
+func readOnly(a disk.Access) disk.Access {
+	a.Perm &^= disk.AllWrite
+	return a
+}
+
+// hasRoomFor reports whether copies of some files would leave half of the free room to the next sync.
+func (c *standing) hasRoomFor(chosen func(name string, g grant) (string, bool)) bool {
+	var need disk.Space
+	for name, g := range c.grants.All() {
+		if _, copied := chosen(name, g); copied {
+			info, _, _ := disk.StatIn(c.fs, c.out, name)
+			need = need.Plus(disk.Space{Bytes: info.Size + disk.Block, Inodes: 1})
+		}
+	}
+	return need.Plus(need).Fits(disk.FreeSpaceIn(c.fs, c.dir))
+}
+
+func (p *parting) partFrom(idle *standing) error {
+	opened := p.opened(idle)
+	if !p.hasRoomFor(opened) {
+		p.cramped.Store(true)
+	}
+	stillShared := newGrants() // by the other copy's names
+	changed, err := rewriteGrants(p.fs, p.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+		namesake, opened := opened(name, g)
+		if !opened {
 			return g, nil
 		}
-		allowed := there.Left
-		if allowed.Perm &^= disk.AllWrite; g.Left.Perm&^allowed.Perm == 0 && narrowed(g.Left, allowed) == g.Left {
-			return g, nil
-		}
+		there, _ := idle.grants.Get(namesake)
 		shared, _, _ := disk.StatIn(fsys, idle.out, namesake)
-		info, have, found, err := accessAt(fsys, c.out, name)
+		info, have, found, err := accessAt(fsys, p.out, name)
 		if !found || info.ID != g.ID || shared.ID != g.ID || have != g.Left { // the next look starts from what is there now
 			return g, unlessDenied(err)
 		}
-		// If there is no room for a copy, the file stays shared, and so is closed here too.
-		failure := c.unshare(name, info, have)
-		if _, err := there.set(fsys, disk.Join(idle.out, namesake), closedTo(allowed, have)); err != nil {
-			return g, unlessDenied(err)
+		var failure error
+		left, parted := readOnly(have), false
+		if !p.cramped.Load() {
+			if failure = p.unshare(name, info, have); disk.Full(failure) { // a quota does not show beforehand
+				p.cramped.Store(true)
+			}
+			now, _, _ := disk.StatIn(fsys, p.out, name)
+			if parted = now.ID != info.ID; parted {
+				left = closedTo(readOnly(there.Left), have)
+			}
 		}
-		c.dirtied(name)
-		if info, g.Left, _, err = accessAt(fsys, c.out, name); g.Left != have {
+		if left != have {
+			if _, err := there.set(fsys, disk.Join(idle.out, namesake), left); err != nil {
+				return g, unlessDenied(err)
+			}
+		}
+		p.dirtied(name)
+		if info, g.Left, _, err = accessAt(fsys, p.out, name); g.Left != have {
 			g.Refused = fingerprint(have)
+			p.withheld.Store(true)
 		}
-		g.ID = info.ID
+		if g.ID = info.ID; !parted && err == nil { // or else a later closing would pass over the other copy
+			there.Left, there.Refused = g.Left, 0
+			stillShared.Set(strings.Clone(namesake), there)
+		}
 		return g, cmp.Or(err, disk.UnlessFull(failure))
 	})
-	c.unsaved = c.unsaved || changed
-	return err
+	p.unsaved = p.unsaved || changed
+	for name, there := range stillShared.All() {
+		idle.grants.Set(strings.Clone(name), there)
+		idle.dirtied(name)
+		idle.unsaved = true
+	}
+	if stillShared.Empty() {
+		return err
+	}
+	return cmp.Or(err, idle.save())
 }
 
 // PartAll gives an inode of its own to each file of a copy that has another name, so that no write to the copy reaches any other.

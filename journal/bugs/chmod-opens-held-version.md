@@ -6,6 +6,6 @@
 
 **Cause.** Versions share inodes, and nothing parted a file that had been opened.
 
-**Fix.** The look that records the change gives the version in use its own copy, and closes the shared inode again. With no room it closes the file in both.
+**Fix.** The look that records the change gives the version in use its own copy, and closes the shared inode again. With [too little room](grant-fills-disk-and-lapses.md) it takes only the write bits back.
 
 **Test.** `TestAFileThatIsOpenedInTheVersionInUseStaysClosedInTheOthers`.
