@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -24,6 +25,8 @@ const (
 
 // CurrentModes returns what both a seal and the source now allow, for the top and for each entry that the source has closed since sealing.
 // The top's name is empty. It returns nil if the source states no modes, and an error if one that does fails to answer.
+// It is no answer if the source refuses the credentials, or shows none of the files, as a path does while it is unmounted.
+// An entry that is denied or absent has fs.ModeTemporary. One whose mode is not known has no permissions.
 //
 // Only a path and 'mete vault' state modes. Under a seal, any other web server gets nothing but ranged reads.
 // So a server is asked only if one of its answers has shown what it is, or the caller knows.
@@ -35,16 +38,23 @@ func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bo
 		return nil, nil
 	}
 	c := &modeCheck{Source: s, modes: map[string]fs.FileMode{}, patience: modePatience}
-	if err := c.askAbout(ctx, sealed[first]); err != nil || !isPath && !s.Traits().OwnVault {
+	if err := c.reachTop(ctx); err != nil {
 		return nil, err
+	} else if err := c.askAbout(ctx, sealed[first]); err != nil {
+		return nil, err
+	} else if !isPath && !s.Traits().OwnVault { // the server is of another kind, or a proxy has answered for it
+		return nil, c.unlessFound()
 	} else if c.patience = busyPatience; !traits.Tree {
-		return c.modes, nil
+		return c.modes, c.unlessFound()
 	}
 	var listing Listing
 	if len(sealed) > fewFiles {
 		ctx, cancel := context.WithTimeout(ctx, busyPatience*time.Duration(1+len(sealed)/filesPerPatience))
-		listing, _ = s.List(ctx) // the files that it lacks are asked about
-		cancel()
+		var err error
+		listing, err = s.List(ctx) // the files that it lacks are asked about
+		if cancel(); (err == nil || Absent(err)) && len(listing.Files) == 0 && !c.found.Load() {
+			return nil, c.unlessFound()
+		}
 	}
 	listed := func(f dataset.File) bool {
 		now, found := dataset.Find(listing.Files, f.Name)
@@ -71,7 +81,7 @@ func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bo
 	} else if err == nil {
 		err = c.askAboutFolder(ctx, top, "")
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.unlessFound()); err != nil {
 		return nil, err
 	}
 	return c.modes, nil
@@ -83,12 +93,31 @@ func isData(f dataset.File) bool { return f.Mode.IsRegular() && !f.Seal }
 type modeCheck struct {
 	Source
 	patience time.Duration
+	found    atomic.Bool // the source has one of the sealed files
 
 	mu    sync.Mutex
 	modes map[string]fs.FileMode
 }
 
-// ask repeats a request for a mode while the patience lasts. What is denied counts as closed, and what is absent has no mode.
+// unlessFound returns an error unless the source has one of the sealed files.
+func (c *modeCheck) unlessFound() error {
+	if c.found.Load() {
+		return nil
+	}
+	return errors.New("the vault shows none of the sealed files")
+}
+
+// reachTop fails if a path is absent, or a folder above it is closed to this user. That says nothing about the data's own modes.
+func (c *modeCheck) reachTop(ctx context.Context) (err error) {
+	if traits := c.Traits(); traits.Tree {
+		ctx, cancel := context.WithTimeout(ctx, c.patience)
+		defer cancel()
+		_, err = traits.FolderMode(ctx, "")
+	}
+	return err
+}
+
+// ask repeats a request for a mode while the patience lasts. What is denied counts as closed, and what is absent has no known mode.
 func (c *modeCheck) ask(ctx context.Context, f dataset.File, request func(context.Context) (fs.FileMode, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
@@ -105,10 +134,15 @@ func (c *modeCheck) ask(ctx context.Context, f dataset.File, request func(contex
 	switch {
 	case err == nil:
 		c.narrow(f, now)
-	case errors.Is(err, ErrDenied):
-		c.narrow(f, 0o700)
-	case !Fatal(err):
+	case Absent(err):
+		c.note(f, fs.ModeTemporary)
+	case errors.Is(err, ErrDenied) && (c.Traits().Origin == "" || Forbidden(err) && c.Traits().OwnVault):
+		c.narrow(f, fs.ModeTemporary|0o700)
+	case !Fatal(err) || errors.Is(err, ErrDenied):
 		return cmp.Or(last, err)
+	default: // the file is there, and has changed in some way
+		c.found.Store(true)
+		c.note(f, 0)
 	}
 	return nil
 }
@@ -126,15 +160,25 @@ func (c *modeCheck) askAboutFolder(ctx context.Context, f dataset.File, prefix s
 
 // narrow notes the mode that the source now gives to a sealed entry, if that takes anything away. A file's owner keeps what the seal says.
 func (c *modeCheck) narrow(f dataset.File, now fs.FileMode) {
-	was := f.Mode.Perm()
+	was, passing := f.Mode.Perm(), now&fs.ModeTemporary
+	if !f.Mode.IsDir() {
+		c.found.Store(true)
+	}
 	if now = now.Perm(); now == 0 {
+		if f.Mode.IsDir() { // 'mete vault' gives no mode for a folder whose files are all absent
+			c.note(f, 0)
+		}
 		return
 	} else if !f.Mode.IsDir() {
 		was, now = cmp.Or(was, 0o644), now|0o700
 	}
 	if both := dataset.BothAllow(was, now).Perm(); both != was || f.Name == "" {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.modes[f.Name] = f.Mode.Type() | both
+		c.note(f, passing|both)
 	}
+}
+
+func (c *modeCheck) note(f dataset.File, mode fs.FileMode) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.modes[f.Name] = f.Mode.Type() | mode
 }

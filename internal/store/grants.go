@@ -22,6 +22,7 @@ type accessPlan struct {
 	repair bool
 	last   *standing // the copy that the stage follows, or repairs
 	lastAt bool      // that copy is there
+	listed sourceMode
 
 	grants   *sorted.Map[grant] // Left is what each is to have, until apply
 	pending  sorted.Set         // the names that lack that
@@ -38,11 +39,12 @@ type accessPlan struct {
 // planAccess records the operator's changes to the last copy. It sets no access, since it may have to copy a file into a folder
 // that is to be read-only. marks are the last survey's. The caller holds the lock of the overrides.
 func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err error) {
-	p = &accessPlan{Store: s, repair: repair, grants: newGrants(), pending: sorted.NewSet()}
+	p = &accessPlan{Store: s, repair: repair, listed: s.listedModes(), grants: newGrants(), pending: sorted.NewSet()}
 	if err := p.openLast(); err != nil {
 		return nil, err
 	}
 	if p.kept = make([]bool, len(s.layout.Files)); !repair {
+		s.late.settle(p.last.grants, false)
 		p.stamping = s.newStamping(newReceipt(s.job), false)
 		p.stamping.receipt.entries.Expect(s.files.index.Len(), s.files.index.NthName)
 		p.grants.Expect(s.files.index.Len(), s.files.index.NthName)
@@ -51,7 +53,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 		err = p.noticeLast(marks)
 	}
 	if err == nil && repair {
-		s.late.settle(p.last.grants)
+		s.late.settle(p.last.grants, true)
 		err = p.separateShared()
 	}
 	if err != nil {
@@ -359,7 +361,7 @@ func (p *accessPlan) withheld(name string) withheld {
 
 // commit follows the move, and makes the plan's grants those of the output.
 func (p *accessPlan) commit() error {
-	defer p.late.note(p.home)
+	defer p.late.note(question{home: p.home, listed: p.listed})
 	if !p.repair {
 		if o := p.policy.Overrides; o != nil && len(o.watches) == 0 { // a first version follows no other, and so is never admitted
 			_ = o.cover(p.out, p.grants.All()) // Watch reports that

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"mete/internal/chmodwatch"
 	"mete/internal/disk"
@@ -100,7 +101,7 @@ type Overrides struct {
 	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished
 
 	watches    []*chmodwatch.Watch // the latest comes last
-	unanswered sync.Map            // by path, the *home of each copy for which the vault has not answered
+	unanswered sync.Map            // by path, the *question of each copy for which the vault has not answered in full
 }
 
 // A sighting sums up what Watch looks at each time. It is a hint of when to look further, and decides nothing.
@@ -288,24 +289,26 @@ func Refit(out string, p Policy) error {
 	if h.policy = p; err != nil {
 		return err
 	}
-	return h.refitTo(h.askLateModes(context.Background()))
+	return question{home: h, listed: p.sourceMode}.refitTo(h.askLateModes(context.Background()))
 }
 
-// AskAgain is Refit for each copy whose vault did not answer when it was last asked for modes, if it does now.
+// AskAgain is Refit for each copy whose vault did not answer in full when it was last asked for modes, if it does now.
 func (o *Overrides) AskAgain(ctx context.Context) (err error) {
 	for out, value := range o.unanswered.Range {
-		h := value.(*home)
-		if _, exists, failure := disk.Stat(h.fs, h.out); !exists && failure == nil {
+		q := value.(*question)
+		if _, exists, failure := disk.Stat(q.fs, q.out); !exists && failure == nil {
 			o.unanswered.CompareAndDelete(out, value)
-		} else if late := h.askLateModes(ctx); !late.silent {
-			err = errors.Join(err, h.refitTo(late))
+		} else if time.Now().Before(q.due) {
+			continue
+		} else if late := q.askLateModes(ctx); !late.silent {
+			err = errors.Join(err, q.refitTo(late))
 		}
 	}
 	return err
 }
 
-func (h home) refitTo(late lateModes) error {
-	out, p := h.out, h.policy
+func (q question) refitTo(late lateModes) error {
+	out, p := q.out, q.policy
 	defer p.Overrides.lock()()
 	c, err := p.Overrides.open(out, p)
 	if c == nil {
@@ -314,11 +317,11 @@ func (h home) refitTo(late lateModes) error {
 	if err := c.noticeIfInUse(scrutiny{final: true}); err != nil {
 		return err
 	}
-	late.settle(c.grants)
-	if err := c.follow(late.over(p.sourceMode)); err != nil {
+	late.settle(c.grants, true)
+	if err := c.follow(late.over(q.listed)); err != nil {
 		return err
 	}
-	late.note(h)
+	late.note(q)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"strings"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/sorted"
@@ -33,23 +34,44 @@ func (p Policy) sourceMode(name string, folder bool) fs.FileMode {
 	return p.withMode(f).Mode.Perm()
 }
 
-func (s *Store) sourceMode(name string, folder bool) fs.FileMode {
-	return s.late.over(s.listedMode)(name, folder)
+func (p *accessPlan) sourceMode(name string, folder bool) fs.FileMode {
+	return p.late.over(p.listed)(name, folder)
 }
 
-func (s *Store) listedMode(name string, folder bool) fs.FileMode {
-	if file, listed := s.files.index.Find(name); listed && s.layout.Files[file].Mode.IsDir() == folder {
-		return s.policy.withMode(s.layout.Files[file]).Mode.Perm()
+// listedModes returns the modes in the dataset and the policy. The result can outlive the store, and does not keep it in memory.
+func (s *Store) listedModes() sourceMode {
+	index, files, policy := s.files.index, s.layout.Files, s.policy
+	return func(name string, folder bool) fs.FileMode {
+		if file, listed := index.Find(name); listed && files[file].Mode.IsDir() == folder {
+			return policy.withMode(files[file]).Mode.Perm()
+		}
+		return policy.sourceMode(name, folder)
 	}
-	return s.policy.sourceMode(name, folder)
 }
 
 // lateModes are what Policy.LateModes has returned.
 type lateModes struct {
 	modes map[string]fs.FileMode
-	// silent means that the vault has not answered. A copy that is in place then keeps the modes in last, and a new one has its top closed.
-	silent bool
-	last   *sorted.Map[grant]
+	// silent means that the vault has not answered. A new copy then has its top closed.
+	silent  bool
+	inPlace bool               // the copy is not new
+	last    *sorted.Map[grant] // the modes on record, which stand wherever the vault has given none
+}
+
+// unknown reports whether the vault has left the mode of an entry in doubt.
+func (late lateModes) unknown(name string) bool {
+	mode, noted := late.modes[name]
+	return late.silent || noted && mode.Perm() == 0
+}
+
+// complete reports whether the vault has answered, and nothing was denied or absent.
+func (late lateModes) complete() bool {
+	for _, mode := range late.modes {
+		if mode&fs.ModeTemporary != 0 {
+			return false
+		}
+	}
+	return !late.silent
 }
 
 // answersNote says that the vault has given such modes. A later run may read nothing from the vault, and so not learn that it can be asked.
@@ -98,37 +120,54 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	return lateModes{modes: modes, silent: err != nil}
 }
 
-// settle takes the grants of a copy that is in place. It copies what it needs, as they are about to be rewritten.
-func (late *lateModes) settle(last *sorted.Map[grant]) {
-	if !late.silent {
+// settle takes the grants of a copy that is in place, or of the one that a new copy follows. It copies what it needs, as they are about to be rewritten.
+func (late *lateModes) settle(last *sorted.Map[grant], inPlace bool) {
+	late.last, late.inPlace = newGrants(), inPlace
+	if !late.silent && len(late.modes) == 0 {
 		return
 	}
-	late.last = newGrants()
 	for name, g := range last.All() {
-		if g.Source != 0 {
+		if g.Source != 0 && late.unknown(name) {
 			late.last.Set(strings.Clone(name), grant{Folder: g.Folder, Source: g.Source})
 		}
 	}
 }
 
-// note has an agent ask again if the vault was silent, once the modes have been applied.
-func (late lateModes) note(h home) {
-	if o := h.policy.Overrides; o != nil && late.silent {
-		o.unanswered.Store(h.out, &h)
-	} else if o != nil {
-		o.unanswered.Delete(h.out)
-	}
+// A question is a copy for which an agent must ask the vault again.
+type question struct {
+	home
+	listed     sourceMode
+	since, due time.Time
 }
+
+// note has an agent ask again unless the answer was complete, once the modes have been applied.
+// A file may stay denied or absent for good, and each answer costs a listing, so the pauses after such answers grow.
+func (late lateModes) note(q question) {
+	o, now := q.policy.Overrides, time.Now()
+	if o == nil {
+		return
+	} else if late.complete() {
+		o.unanswered.Delete(q.out)
+		return
+	} else if q.since.IsZero() {
+		q.since = now
+	}
+	q.due = now.Add(now.Sub(q.since) / 2)
+	o.unanswered.Store(q.out, &q)
+}
+
+// closesTop reports whether a name is that of the top of a new copy, for which the vault has not answered.
+func (late lateModes) closesTop(name string) bool { return late.silent && !late.inPlace && name == "" }
 
 // of returns the most that an entry may have, or 0 if nothing is known.
 func (late lateModes) of(name string, folder bool) fs.FileMode {
 	switch mode := late.modes[name]; {
-	case late.last != nil:
-		if g, _ := late.last.Get(name); g.Folder == folder && g.Source != 0 {
+	case late.closesTop(name):
+		return 0o700
+	case late.unknown(name):
+		if g, _ := late.last.Get(name); g.Folder == folder {
 			return g.Source
 		}
-	case late.silent && name == "":
-		return 0o700
 	case mode.IsDir() != folder:
 	case name == "" && folder:
 		return topFolder(mode.Perm()).Mode.Perm()
@@ -144,7 +183,7 @@ func (late lateModes) over(modes sourceMode) sourceMode {
 		switch mode, now := modes(name, folder), late.of(name, folder); {
 		case now == 0:
 			return mode
-		case mode == 0 && late.last == nil && late.silent && !folder:
+		case mode == 0 && late.closesTop(name) && !folder:
 			return 0o600
 		case mode == 0:
 			return now

@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"mete/internal/disk"
 	. "mete/internal/fleettest"
+	"mete/internal/knownbug"
 )
 
 func TestWhatIsClosedAndSoonDeletedComesBackClosed(t *testing.T) {
@@ -163,5 +165,88 @@ func TestACopyUnderASealStaysClosedUntilTheVaultGivesItsModes(t *testing.T) {
 		if !Until(func() bool { return othersMay(f, current) }) || othersMay(f, current, "in/1") {
 			f.Errorf("the version has not taken the vault's modes")
 		}
+	})
+}
+
+func TestAFaultOfTheVaultChangesNoModeUnderASeal(t *testing.T) {
+	t.Parallel()
+	move := func(f *Fleet, name string, empty bool) (undo func()) {
+		from, to := filepath.Join(f.Dir, DataName, name), filepath.Join(f.Dir, "away")
+		if f.Must(os.Rename(from, to)); empty {
+			f.Must(os.Mkdir(from, 0o755))
+		}
+		return func() { f.Must(errors.Join(os.RemoveAll(from), os.Rename(to, from))) }
+	}
+	refuse := func(f *Fleet, status int, suffix string) (undo func()) {
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if strings.HasSuffix(r.URL.Path, suffix) {
+				vault.ServeHTTP(refusal{w, status}, r)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		return func() { f.Vault.Intercept(nil) }
+	}
+	for name, c := range map[string]struct {
+		byPath bool
+		fault  func(*Fleet) (undo func())
+		denied bool // in/0 is closed for as long as the fault lasts
+	}{
+		"an absent top":        {byPath: true, fault: func(f *Fleet) func() { return move(f, "", false) }},
+		"an empty mount point": {byPath: true, fault: func(f *Fleet) func() { return move(f, "", true) }},
+		"an absent file":       {byPath: true, fault: func(f *Fleet) func() { return move(f, "in/1", false) }},
+		"a file not found":     {fault: func(f *Fleet) func() { return move(f, "in/1", false) }},
+		"a refused password":   {fault: func(f *Fleet) func() { return refuse(f, http.StatusUnauthorized, "") }},
+		"a denied file":        {fault: func(f *Fleet) func() { return refuse(f, http.StatusForbidden, "in/0") }, denied: true},
+	} {
+		runAlone(t, name, func(f *Fleet) {
+			p, flags, data := f.Peers[0], append(sealOpenly(f, 3), "--settle", "0s"), filepath.Join(f.Dir, DataName)
+			url, current := p.URL(), filepath.Join(p.Out, "current")
+			if c.byPath {
+				url = data + "/"
+			}
+			f.Must(os.Chmod(filepath.Join(data, "in/1"), 0o600))
+			p.Start("agent", url, flags...).Await(switchedEvent)
+			p.Stop()
+			undo := c.fault(f)
+			p.Start("agent", url, flags...).Await(switchedEvent)
+			if othersMay(f, current, "in/1") || othersMay(f, current, "in/0") == c.denied || !othersMay(f, current, "in/2") || !othersMay(f, current) {
+				f.Errorf("the fault has changed a mode")
+			}
+			undo()
+			if !c.denied {
+				f.Must(os.Chmod(filepath.Join(data, "in/1"), 0o644))
+			}
+			if !Until(func() bool { return othersMay(f, current, "in/0") && othersMay(f, current, "in/1") != c.denied }) {
+				f.Errorf("the version has not taken the vault's modes after the fault")
+			}
+		})
+	}
+}
+
+// A refusal puts another status on the vault's answer.
+type refusal struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r refusal) WriteHeader(int) { r.ResponseWriter.WriteHeader(r.status) }
+
+func (r refusal) Write(body []byte) (int, error) {
+	r.WriteHeader(r.status)
+	return r.ResponseWriter.Write(body)
+}
+
+func TestAnIdleAgentClosesAFileThatIsClosedAfterSealing(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, flags := f.Peers[0], sealOpenly(f, 3)
+		p.Agent(append(flags, "--settle", "0s", "--every", "10s")...).Await(switchedEvent)
+		f.Must(os.Chmod(filepath.Join(f.Dir, DataName, "in/1"), 0o600))
+		time.Sleep(5 * time.Minute) // of the virtual clock
+		var broken error
+		if othersMay(f, p.Out, "current", "in/1") {
+			broken = errors.New("the file is still open after thirty checks")
+		}
+		knownbug.Expect(f, "idle-agent-misses-closed-file", broken)
 	})
 }
