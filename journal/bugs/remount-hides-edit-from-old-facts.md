@@ -8,4 +8,4 @@
 
 **Fix.** The first run that knows its mount notes it in the log of facts, and facts that name no mount count in no other. A sealed job records its mount, though its own verdicts ignore it.
 
-**Test.** `TestFactsThatNameNoMountCountOnlyInTheFirstThatIsRecorded` and `TestASealJudgesBytesFromAnyMount`.
+**Test.** `TestFactsThatNameNoMountCountOnlyInTheFirstThatIsRecorded`, `TestASealJudgesBytesFromAnyMount` and `TestASealedSyncRecordsTheMountOfItsSource`.
