@@ -29,6 +29,7 @@ type place struct {
 	// listed has the files whose very bytes a published copy's record says that it has. moved has the names of those that it calls otherwise.
 	listed, otherMode bitset.Set
 	moved             map[int]string
+	alike             bitset.Set // see depot.Legacy
 }
 
 // placesOf returns them, the newest first. With finished, they begin with the copy at out itself.
@@ -60,6 +61,17 @@ func finishedCopies(out string, places []*place, finished bool) (folders []strin
 		}
 	}
 	return folders
+}
+
+// alikeFiles returns depot.Legacy.Alike, for the places that have been surveyed.
+func alikeFiles(places []*place) map[string]bitset.Set {
+	alike := map[string]bitset.Set{}
+	for _, p := range places {
+		if _, seen := alike[p.root]; p.alike != nil && !seen {
+			alike[p.root] = p.alike
+		}
+	}
+	return alike
 }
 
 // knowledge is what the logs say about the files that a job lacks.
@@ -398,6 +410,7 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 		return nil
 	}
 	var mu sync.Mutex
+	p.alike = bitset.New(len(j.Files))
 	list := func(file int, was *dataset.File) {
 		is := &j.Files[file]
 		renamed := j.Rule == job.Seal && was.Name != is.Name && was.Size == is.Size && was.Version == is.Version // a guess, which the seal will judge
@@ -408,6 +421,7 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 				p.moved[file] = string([]byte(was.Name))
 			} else if was.Name == is.Name {
 				delete(p.moved, file)
+				p.alike.Put(file, was.Same(*is) && was.Checksum == is.Checksum)
 			}
 			p.listed.Add(file)
 		}
