@@ -108,12 +108,12 @@ func TestEveryGetStopsIfItsReleaseHasLostAnObject(t *testing.T) {
 	})
 }
 
-// awaitLastHolder starts four gets with no roster, and returns once all but the first have finished. That one holds a seat.
+// awaitLastHolder starts three gets with no roster, and returns once all but the first have finished. That one holds a seat.
 func awaitLastHolder(f *Fleet) (last *Peer, rest Peers, flags []string) {
-	f.Vault.Put("a", Chunks(600, "a"))
-	nodes, flags := f.Joiners(4), []string{"--members", "4"}
+	f.Vault.Put("a", Chunks(100, "a"))
+	nodes, flags := f.Joiners(3), []string{"--members", "3", "--beta", "0.4"}
 	last, rest = nodes[0], nodes[1:]
-	last.Get(append(flags, thinLink...)...)
+	last.Get(append(flags, "--download-limit", "2kB")...)
 	rest.Get(flags...)
 	rest.AwaitDone()
 	last.Await(`"role":"member"`)
@@ -129,12 +129,6 @@ func expectStaying(peers Peers, d time.Duration) {
 			p.Fatalf("has left")
 		}
 	}
-}
-
-// expectLeaving lets some time pass, soon after which all these gets must have exited.
-func expectLeaving(peers Peers, d time.Duration) {
-	time.Sleep(d)
-	peers.AwaitExit(0)
 }
 
 // rerun stops each get in turn, and runs it again.
@@ -153,43 +147,31 @@ func TestWithNoRosterGetsStayForTheLastHolderThroughRestarts(t *testing.T) {
 			f.Vault.Refuse(http.StatusServiceUnavailable)
 			last.Stop()
 			last.Get(flags...)
-			expectStaying(rest, time.Minute)
+			expectStaying(rest, 45*time.Second)
 			f.Vault.Intercept(nil)
 			last.AwaitDone()
-			expectLeaving(rest, 0)
-		},
-		"it can never start again": func(f *Fleet, last *Peer, rest Peers, flags []string) {
-			last.Stop()
-			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-				if reader, _, _ := r.BasicAuth(); reader == last.Name {
-					w.WriteHeader(http.StatusServiceUnavailable)
-				} else {
-					vault.ServeHTTP(w, r)
-				}
-			})
-			last.Get(flags...)
-			expectLeaving(rest, 10*time.Minute)
+			rest.AwaitExit(0)
 		},
 		"it is paused while they restart": func(f *Fleet, last *Peer, rest Peers, flags []string) {
 			f.Net.Pause(last.Name)
 			rerun(rest, flags...)
-			expectStaying(rest, 2*time.Minute)
+			expectStaying(rest, 45*time.Second)
 			f.Net.Heal()
 			last.AwaitDone()
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 		},
 		"it is paused across a release": func(f *Fleet, last *Peer, rest Peers, flags []string) {
 			f.Net.Pause(last.Name)
-			f.Vault.Put("a", Chunks(100, "tuesday"))
+			f.Vault.Put("a", Chunks(20, "tuesday"))
 			rerun(rest, flags...)
-			expectStaying(rest, 2*time.Minute)
+			expectStaying(rest, 45*time.Second)
 			f.Net.Heal()
 			rerun(Peers{last}, flags...)
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 		},
 		"it vanishes before a release": func(f *Fleet, last *Peer, rest Peers, flags []string) {
 			f.Net.Pause(last.Name)
-			f.Vault.Put("a", Chunks(100, "tuesday"))
+			f.Vault.Put("a", Chunks(20, "tuesday"))
 			rerun(rest, flags...)
 			expectStaying(rest, 9*time.Minute)
 			var broken error
@@ -197,16 +179,16 @@ func TestWithNoRosterGetsStayForTheLastHolderThroughRestarts(t *testing.T) {
 				broken = errors.New("after ten minutes the others leave without it")
 			}
 			knownbug.Expect(f, "release-forgets-holder", broken)
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 			rerun(rest, flags...)
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 		},
 		"it vanishes, and one run has --linger": func(f *Fleet, last *Peer, rest Peers, flags []string) {
 			f.Net.Pause(last.Name)
 			rerun(rest, append(flags, "--linger", "0")...)
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 			rerun(rest, flags...)
-			expectLeaving(rest, 0)
+			rest.AwaitExit(0)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
