@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -18,6 +19,8 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/faketime"
+	"mete/internal/knownbug"
+	"mete/internal/seal"
 	"mete/internal/selection"
 	"mete/internal/source"
 	"mete/internal/source/sourcetest"
@@ -223,6 +226,143 @@ func TestAMarkerVouchesForNoListThatOnlyACacheMayServe(t *testing.T) {
 			t.Errorf("if the cache is trusted (%v): %v", trusted, err)
 		}
 	}
+}
+
+func TestAFailingQueryHoldsUpASingleFileOnlyWhileTheVaultIsDown(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{0, time.Hour} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+			began := time.Now()
+			src := sourcetest.InMemory(t, "/f", func(w http.ResponseWriter, r *http.Request) {
+				switch w.Header().Set("Server", "nginx"); {
+				case r.URL.RequestURI() == "/f":
+					current.serve(w, r)
+				case r.URL.RawQuery != "" || r.URL.Path != "/f.seal" && time.Since(began) < outage:
+					w.WriteHeader(http.StatusInternalServerError)
+				default:
+					http.NotFound(w, r)
+				}
+			})
+			_, err := releaseOf(t.Context(), t, src, Terms{})
+			if took := time.Since(began); err != nil || took < outage || outage == 0 && took > time.Minute {
+				t.Errorf("with an outage of %v, it took %v: %v", outage, took, err)
+			}
+		})
+	}
+}
+
+// sealOf returns the seal of a vault's only file.
+func sealOf(t *testing.T, name string, f servedFile) servedFile {
+	var whole bytes.Buffer
+	listed := dataset.File{Name: name, Object: "/f", Size: int64(len(f.text)), Version: fmt.Sprintf(`"%x-%x"`, f.written.Unix(), len(f.text))}
+	sourcetest.Must(t, seal.Write(&whole, seal.Subject{Listed: []dataset.File{listed}, ChunkSize: 100, PieceChunks: 1}, func(dataset.File) (io.ReadCloser, error) {
+		return io.NopCloser(strings.NewReader(f.text)), nil
+	}))
+	return servedFile{whole.String(), f.written}
+}
+
+func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
+	t.Parallel()
+	old := servedFile{"old", lastUpload.Add(-24 * time.Hour)}
+	for name, c := range map[string]struct {
+		url, file string
+		kept      servedFile
+		withdrawn bool // the vault has no seal now
+		status    int  // of each query on a file
+	}{
+		"a tree":               {"/", "f", old, false, 0},
+		"a single file":        {"/f", "", old, false, 0},
+		"no longer sealed":     {"/", "f", old, true, 0},
+		"up to date":           {"/", "f", current, false, 0},
+		"queries find nothing": {"/", "f", current, false, http.StatusNotFound},
+		"queries fail":         {"/", "f", current, false, http.StatusInternalServerError},
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+			vault, kept, now := &cachedVault{index: undatedIndex, name: "f", kept: c.kept}, sealOf(t, c.file, c.kept), sealOf(t, c.file, current)
+			src := sourcetest.InMemory(t, c.url, func(w http.ResponseWriter, r *http.Request) {
+				switch w.Header().Set("Server", "nginx"); {
+				case c.status != 0 && r.URL.RawQuery != "" && r.URL.Path != "/":
+					w.WriteHeader(c.status)
+				case r.URL.Path != "/"+seal.TreeName && r.URL.Path != "/f.seal":
+					vault.ServeHTTP(w, r)
+				case r.URL.RawQuery == "":
+					kept.serve(w, r)
+				case c.withdrawn:
+					http.NotFound(w, r)
+				default:
+					now.serve(w, r)
+				}
+			})
+			l, err := releaseOf(t.Context(), t, src, Terms{})
+			if c.kept == old && (!source.Fatal(err) || !strings.Contains(err.Error(), "a cache serves a seal")) {
+				t.Errorf("%s: the release is %+v: %v", name, l.Files, err)
+			} else if c.kept == current && (err != nil || l.Seal == nil || vault.fetches.Load() > 0) {
+				t.Errorf("%s: the seal is %v, and the cache fetched %d files: %v", name, l.Seal, vault.fetches.Load(), err)
+			}
+		})
+	}
+}
+
+func TestACacheThatIgnoresQueriesIsAskedToFetchAfresh(t *testing.T) {
+	t.Parallel()
+	for _, heeds := range []bool{true, false} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(72 * time.Hour)))
+			cache, vault := &cachedVault{index: datedIndex, name: "f", kept: current, age: "600"}, &cachedVault{index: datedIndex}
+			_, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+				if heeds && strings.Contains(r.Header.Get("Cache-Control"), "no-cache") {
+					vault.ServeHTTP(w, r)
+				} else {
+					cache.ServeHTTP(w, r)
+				}
+			}), Terms{})
+			if heeds {
+				sourcetest.Must(t, err)
+			} else {
+				knownbug.Expect(t, "aged-file-cache-is-refused", err)
+			}
+		})
+	}
+}
+
+func TestACacheFetchesAnUnchangedFileOnce(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(72 * time.Hour)))
+		vault := &cachedVault{index: datedIndex}
+		src := sourcetest.InMemory(t, "/", vault.ServeHTTP)
+		for range 2 {
+			_, err := releaseOf(t.Context(), t, src, Terms{})
+			sourcetest.Must(t, err)
+		}
+		var broken error
+		if n := vault.fetches.Load(); n > 1 {
+			broken = fmt.Errorf("the cache fetched the file %d times", n)
+		}
+		knownbug.Expect(t, "cache-refetches-unchanged-tree", broken)
+	})
+}
+
+func TestAReadThatAHashHasContradictedGetsPastACachesETag(t *testing.T) {
+	t.Parallel()
+	sums, err := source.ParseChecksums(strings.NewReader(sumsOf("f")))
+	sourcetest.Must(t, err)
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		vault := &cachedVault{index: undatedIndex, name: "f", kept: servedFile{"old", lastUpload.Add(-time.Hour)}}
+		src := sourcetest.InMemory(t, "/", vault.ServeHTTP)
+		l, err := releaseOf(t.Context(), t, src, Terms{Checksums: sums})
+		sourcetest.Must(t, err)
+		ctx, contradicted := source.WithDoubt(t.Context(), "job")
+		contradicted.Raise()
+		got := make([]byte, len(current.text))
+		if err = (&source.Reader{Source: src, ChunkSize: 100}).Read(ctx, l.Files[0], 0, got, nil); err == nil && string(got) != current.text {
+			err = fmt.Errorf("the read gave %q", got)
+		}
+		knownbug.Expect(t, "stale-etag-defeats-cache-bypass", err)
+	})
 }
 
 func named(t *testing.T, list string) *selection.Selection {

@@ -142,13 +142,38 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	return nil
 }
 
-// findCached notes the files whose versions rest on answers that a cache may have given, unless a seal or a hash will judge their bytes.
+// findCached notes the files whose versions rest on answers that a cache may have given, unless a hash or a named seal will judge their bytes.
 func (l *Listing) findCached(src source.Source, sums map[string]dataset.Checksum, t Terms) {
-	if l.Seal != nil && t.usesSeal() || t.Allow.Has(doubt.Mirror) || CheckUnsealed(*l, t) != nil { // a job that will be refused is worth no request
+	sealed := l.Seal != nil && t.usesSeal()
+	if sealed && t.Manifests.HasSeal() || t.Allow.Has(doubt.Mirror) || !sealed && CheckUnsealed(*l, t) != nil { // a job that will be refused is worth no request
 		return
 	}
-	l.cached = source.Cached(src, l.Files, func(name string) bool { return !sums[name].Trusted() })
+	if l.cached = source.Cached(src, l.Files, func(name string) bool { return !sums[name].Trusted() }); sealed {
+		l.cached = l.cached[:min(len(l.cached), 1)] // one request, for the seal, stands for them all
+	}
 	l.Heads += len(l.cached)
+}
+
+// checkCaches asks past any cache about the files that findCached has noted, or about the seal that fits them, as a cache may have kept both.
+// A seal allows no mix of versions, so its plain answer counts if the server gives no other.
+func (l *Listing) checkCaches(ctx context.Context, src source.Source, t Terms) error {
+	if len(l.cached) == 0 || l.Seal == nil || !t.usesSeal() {
+		return source.CheckCaches(ctx, src, l.cached, "give --seal")
+	}
+	past := src.With(source.StatOptions{PastCaches: true})
+	var now dataset.File
+	err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		if now, err = sealNext(ctx, past); err == nil && !now.Seal { // a server that minds the query finds no file either
+			_, err = statNext(ctx, past, l.cached[0].Name)
+		}
+		return err
+	})
+	if err != nil || now.Version == l.SealFile.Version {
+		return ctx.Err()
+	} else if plain, err := sealNext(ctx, src); err != nil || plain != l.SealFile {
+		return source.ErrUnsteady
+	}
+	return doubt.Mirror.Refuse(fmt.Errorf("%w: a cache serves a seal that the vault no longer has; run again once the cache has caught up, or give the seal's URL with --seal", source.ErrChanged))
 }
 
 // checkMirrors refuses a file that a mirror may serve in an older version than the vault lists, unless a seal or a hash will judge its bytes.

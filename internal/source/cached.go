@@ -47,7 +47,7 @@ func CheckCaches(ctx context.Context, src Source, files []dataset.File, otherwis
 		case err != nil:
 			return err
 		case refusal != nil:
-			return fmt.Errorf("%w; %s", refusal, TrustCacheAdvice)
+			return fmt.Errorf("%w; %s; or %s", refusal, TrustCacheAdvice, otherwise)
 		}
 		return doubt.Mirror.Refuse(fmt.Errorf("%w: a cache serves another version of %s than the vault has; run again once the cache has caught up, or %s", ErrChanged, f.Object, otherwise))
 	})

@@ -18,7 +18,7 @@ with `mete-fresh`. If that shows another, the tree is refused until the cache le
 
 **Left; no fix is possible.** A cache that the query does not pass, such as `open_file_cache` with `open_file_cache_errors on`. No listing shows a name with a dot, and each request for the seal gets the cache's 404.
 So do they all from an nginx with the same listed files and no seal, whose tree must be copied. Waiting does not help, as no answer says how long the cache lasts. The copy is then what the vault lists, with the usual warning. `--rule seal` waits for the seal.
-A kept seal that still fits is believed too: the copy is then the version that it sealed. That is an older version, whole, as a single file is behind a cache. To ask past the cache for that would have the vault send the whole seal for each peer, and a sealed tree wait on any server that fails on the query.
+A kept seal that still fits is [asked for past the cache](cached-seal-passes-old-release.md).
 `TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.
 
 **With a manifest.** Under `--seal` the request that the cache or rule answers wrongly is never made ([manifest.md](../manifest.md); `TestWithASealTheVaultIsAskedForBytesAlone`).

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/seal"
 	"mete/internal/source/backend"
 )
 
@@ -25,6 +26,9 @@ const (
 	// The query is blamed once the server has been found up so many times in a row, each right after the query failed.
 	queryTrials   = 3
 	queryTrialGap = 30 * time.Second
+	// These stand in for them where the plain answer would then count.
+	quickTrials   = 4
+	quickTrialGap = time.Second
 )
 
 // A queryRecord is how one URL has fared with the parameter.
@@ -46,10 +50,11 @@ func (s *Server) judgeQuery(ctx context.Context, u *url.URL, err error) error {
 	record := known.(*queryRecord)
 	now := time.Now().UnixNano()
 	record.lastTrial.CompareAndSwap(0, now)
-	if last := record.lastTrial.Load(); !s.caches.answered.has(u.Path) && now-last >= int64(queryTrialGap) && record.lastTrial.CompareAndSwap(last, now) {
+	trials, gap := s.trialsFor(ctx, u, err)
+	if last := record.lastTrial.Load(); !s.caches.answered.has(u.Path) && now-last >= int64(gap) && record.lastTrial.CompareAndSwap(last, now) {
 		if !s.answers(ctx, s.at("mete-absent-"+rand.Text())) || !s.answers(ctx, u) {
 			record.foundUp.Store(0)
-		} else if record.foundUp.Add(1) >= queryTrials {
+		} else if record.foundUp.Add(1) >= trials {
 			return fmt.Errorf("%v: %w", err, ErrQueryFails)
 		}
 	}
@@ -57,6 +62,17 @@ func (s *Server) judgeQuery(ctx context.Context, u *url.URL, err error) error {
 		return err
 	}
 	return fmt.Errorf("%w (%s)", err, TrustCacheAdvice)
+}
+
+// trialsFor returns how many trials it takes to blame the query for this failure, and how far apart they must be.
+// A single file or a seal can do without the query, so it does not wait long, unless the server has asked it to.
+func (s *Server) trialsFor(ctx context.Context, u *url.URL, failure error) (int64, time.Duration) {
+	r, refused := errors.AsType[*backend.Refusal](failure)
+	throttled := refused && (r.Status == http.StatusTooManyRequests || r.RetryAfter > 0)
+	if throttled || backend.WantsFresh(ctx) || s.tree && u.Path != s.base.Path+seal.TreeName {
+		return queryTrials, queryTrialGap
+	}
+	return quickTrials, quickTrialGap
 }
 
 // answers reports whether the server gives any final answer for u. What it says is not used.
