@@ -9,3 +9,6 @@
 **Fix.** A note beside the output names the unfinished holders, and the next run of the same job stays for them as the last did. See [the design](../waits-across-restarts.md).
 
 **Test.** `TestWithNoRosterGetsStayForTheLastHolderThroughRestarts` in internal/fleettest/nightly.
+
+**Not explained.** The tester's check was run seven times on the mended build, and the five nodes stayed each time. In one run, on a very busy machine, the paused member had no exact copy 150 s after its pause,
+and had reported no wait. That run's logs were not kept. In the other six it finished within 25 s, after pauses of 35 to 70 s.
