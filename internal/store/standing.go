@@ -282,7 +282,7 @@ func (c *standing) closeLikewise(out string) error {
 			return g, nil
 		}
 		info, have, found, err := accessAt(fsys, idle.out, name)
-		if inUse, _ := c.grants.Get(name); !found || inUse.ID == info.ID || closed(have) == have {
+		if inUse, _, _ := disk.StatIn(fsys, c.out, name); !found || inUse.ID == info.ID || closed(have) == have {
 			if found && have == due {
 				g.Left = have
 				idle.dirtied(name)

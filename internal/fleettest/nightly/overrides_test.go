@@ -3,6 +3,7 @@ package nightly
 import (
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,6 +73,25 @@ func TestARunningAgentRecordsAChmodAndClosesItsOtherVersions(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if info, _ = os.Stat(filepath.Join(folders[0], "db")); info.Mode() != 0o400 {
 			k.Errorf("a version that is not in use was opened to %v", info.Mode())
+		}
+	})
+}
+
+func TestALineClosesOlderVersionsThoughTheirSharedFileHasLeftTheOneInUse(t *testing.T) {
+	runKeeper(t, []string{"--hard-links"}, func(k keeper) {
+		k.again(func() { k.put("shared", "shared", 0o644) })
+		k.release("BC")
+		folders, _ := k.kept()
+		k.Stop()
+		k.Must(os.Remove(filepath.Join(k.link(), "shared")))
+		k.Must(os.Remove(filepath.Join(k.Dir, DataName, "shared")))
+		k.Vault.Refuse(http.StatusServiceUnavailable)
+		k.override("shared file-mode=400\n")
+		k.Agent(k.flags...)
+		time.Sleep(2 * time.Minute) // of the virtual clock
+		info, err := os.Stat(filepath.Join(folders[len(folders)-2], "shared"))
+		if k.Must(err); info.Mode() != 0o400 {
+			k.Errorf("the older version has mode %v", info.Mode())
 		}
 	})
 }
