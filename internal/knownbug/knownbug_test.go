@@ -62,6 +62,24 @@ func TestEachOpenIssueIsOneRowAndNamesATest(t *testing.T) {
 	}
 }
 
+func TestTheREADMEEndsWithALineForEachOpenIssue(t *testing.T) {
+	t.Parallel()
+	text, err := fs.ReadFile(repository, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, lines, _ := strings.Cut(string(text), "\n## Known issues\n")
+	open := slugLink.FindAllStringSubmatch(section(t, openIssue), -1)
+	for _, m := range open {
+		if !strings.Contains(lines, "(["+m[1]+"](") {
+			t.Errorf("the README has no line for %s", m[1])
+		}
+	}
+	if count := strings.Count(lines, "\n- "); count != len(open) {
+		t.Errorf("the README has %d lines for %d open issues", count, len(open))
+	}
+}
+
 // listedSlugs finds the slugs that the manual links to the journal, and the kinds under which it lists each.
 func listedSlugs(t *testing.T) map[string][]kind {
 	listed := map[string][]kind{}

@@ -12,6 +12,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/knownbug"
 	"mete/internal/mesh"
+	"mete/internal/throttle"
 )
 
 // These tests are of who gets a lender's slots, and a borrower's.
@@ -103,4 +104,25 @@ func TestALenderIsSoonFreeOfABorrowerThatHasFinished(t *testing.T) {
 			s.Error("the lender is still busy")
 		}
 	})
+}
+
+// The borrower finishes by another lender, while this one still owes it answers.
+func TestASlowLenderIsSoonFreeOfABorrowerThatHasFinished(t *testing.T) {
+	var broken error
+	for try := 0; try < 30 && broken == nil; try++ { // now and then it happens to owe none
+		onSite(t, 30, func(s *site) {
+			slow, lender := s.peer(true, mesh.Network{Upload: throttle.New(throttle.Constant(100))}), new(Lender)
+			lender.AnswerAt(slow.host)
+			defer lender.Run(slow, func() bool { return true })()
+			fast, borrower := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{})
+			borrower.lenders = []mesh.Target{slow.address(), fast.address()}
+			s.net.Refuse(fast.name)
+			time.AfterFunc(3*time.Second, s.net.Heal)
+			s.borrow(10*time.Minute, borrower)
+			if time.Sleep(pause + rest); lender.Busy() {
+				broken = errors.New("the lender is still busy")
+			}
+		})
+	}
+	knownbug.Expect(t, "gets-linger-after-borrowers", broken)
 }

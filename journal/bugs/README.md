@@ -831,3 +831,217 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rollback-waits-ten-minutes](rollback-waits-ten-minutes.md): Agents stayed on a bad release for ten minutes after the good seal was put back
 - [stopped-publish-test-races](stopped-publish-test-races.md): The test of a killed publish failed now and then
 - [switch-waits-for-other-writers](switch-waits-for-other-writers.md): An agent's switch waited for the writes of other programs
+
+**Found in e4c7020e, and in the fixes since**
+- [added-prepare-skips-waiting-release](added-prepare-skips-waiting-release.md): A --prepare that was added while a release waited was skipped
+- [aged-file-cache-is-refused](aged-file-cache-is-refused.md): A sound tree is refused behind a cache that ignores queries (open)
+- [aged-pointer-is-believed](aged-pointer-is-believed.md): A pointer that a cache had kept for ten minutes was believed
+- [agent-replaces-files-in-releases](agent-replaces-files-in-releases.md): An agent replaced the user's files in releases/
+- [all-stale-files-pass-index](all-stale-files-pass-index.md): If a cache had every file of the last version, `get` said done with those
+- [backup-across-switch-restores-pin](backup-across-switch-restores-pin.md): A backup that straddled a switch was restored as a pin
+- [bad-block-stops-whole-vault](bad-block-stops-whole-vault.md): One bad block stopped `mete vault` from serving any file
+- [borrower-asks-only-join-node](borrower-asks-only-join-node.md): With no roster, a follower borrows only from the node of `--join`
+- [borrowers-overlook-returned-members](borrowers-overlook-returned-members.md): After an outage, followers that borrow ignore the members for a long time
+- [cache-mixes-rolled-back-tree](cache-mixes-rolled-back-tree.md): After a rollback behind a cache, `get` mixed the good version with the withdrawn one
+- [cache-mixes-undated-files](cache-mixes-undated-files.md): Behind a cache, a file with no listed time was copied in its old version
+- [cache-refetches-unchanged-tree](cache-refetches-unchanged-tree.md): A cache fetches an unchanged tree for each look (open)
+- [cached-seal-passes-old-release](cached-seal-passes-old-release.md): A seal beside the data let a cache's old release pass
+- [canary-keeps-withdrawn-release](canary-keeps-withdrawn-release.md): A canary stayed on a withdrawn release
+- [changed-canonical-rebuys-saved](changed-canonical-rebuys-saved.md): Correcting or dropping `--canonical` bought the saved chunks again
+- [chmod-opens-held-version](chmod-opens-held-version.md): A chmod in current opened the older versions too
+- [colliding-base-blends-copy](colliding-base-blends-copy.md): A delta rebuilt an older version's bytes that had the same XXH3
+- [colliding-copy-mends-damage](colliding-copy-mends-damage.md): Damage was mended with another version's bytes that had the same XXH3
+- [cost-omits-dropped-answers](cost-omits-dropped-answers.md): The `cost` event left out the answers that mete gave up
+- [crashed-node-leaves-with-holders](crashed-node-leaves-with-holders.md): A crashed node was forgotten with the nodes that knew it
+- [daemonset-pod-never-ready](daemonset-pod-never-ready.md): No pod of the DaemonSets became ready
+- [datasets-exhaust-descriptors](datasets-exhaust-descriptors.md): An agent with thirty datasets of small files runs out of open files (open)
+- [datasets-jam-on-inodes](datasets-jam-on-inodes.md): Two datasets shared out the last inodes
+- [datasets-rebuy-shared-file](datasets-rebuy-shared-file.md): A dataset bought a file that the agent's other dataset had
+- [dead-member-fires-no-alert](dead-member-fires-no-alert.md): A dead member fired no alert
+- [dead-vault-stalls-other-dataset](dead-vault-stalls-other-dataset.md): A dataset waited for room while another's vault was down
+- [deleted-file-loses-its-chmod](deleted-file-loses-its-chmod.md): A file that was closed and then deleted came back open
+- [deleted-file-stays-missing](deleted-file-stays-missing.md): A deleted file stayed missing for up to a week
+- [deleted-local-file-returns](deleted-local-file-returns.md): A local file that was deleted during a roll-out came back
+- [deleted-shared-file-stays-open](deleted-shared-file-stays-open.md): A line did not close a file in older versions, once that file was deleted from `current`
+- [download-limit-rebuys-served-chunks](download-limit-rebuys-served-chunks.md): Under `--download-limit`, a stop threw away minutes' worth of billed chunks
+- [dropped-folder-deletes-local-files](dropped-folder-deletes-local-files.md): Local files in a folder that a release dropped were deleted
+- [edited-file-fails-on-directory-bucket](edited-file-fails-on-directory-bucket.md): An edited large file could not be published to a directory bucket
+- [equal-files-use-up-ports](equal-files-use-up-ports.md): Files with one size and one mtime each took a new connection (open)
+- [equal-releases-share-roots-files](equal-releases-share-roots-files.md): Releases of one content shared inodes without --hard-links
+- [every-node-buys-file-list](every-node-buys-file-list.md): Every node buys a release's whole list of files (open)
+- [failed-query-stalls-sealed-get](failed-query-stalls-sealed-get.md): A server that fails queries stalled each sealed `get`
+- [firewall-hides-node-from-wait](firewall-hides-node-from-wait.md): A firewall hid an agent from the wait
+- [first-failure-loses-region](first-failure-loses-region.md): One throttled request lost the bucket's region
+- [fix-after-rollback-rebuys-file](fix-after-rollback-rebuys-file.md): After a rollback, the mended release cost the whole of a large file
+- [follower-clock-blinds-status](follower-clock-blinds-status.md): One follower's time blinded status
+- [full-disk-rejects-releases](full-disk-rejects-releases.md): A --prepare that ran out of room rejected a sound release
+- [full-follower-awaits-gone-members](full-follower-awaits-gone-members.md): A follower with every piece waits for members that have left (open) (open)
+- [full-repository-cannot-forget](full-repository-cannot-forget.md): `--forget` could not free a full disk
+- [full-xfs-cannot-forget](full-xfs-cannot-forget.md): `--forget` and rollbacks failed on a full XFS disk
+- [fuse-view-holds-nothing](fuse-view-holds-nothing.md): A hold through a FUSE view held nothing
+- [get-follows-older-pointer](get-follows-older-pointer.md): `get` followed an older pointer than its copy came from
+- [gets-leave-borrowing-follower](gets-leave-borrowing-follower.md): Finished `get`s leave a follower that is borrowing from them
+- [gets-leave-restarting-holder](gets-leave-restarting-holder.md): With no roster, finished `get`s leave a member that is slow to start again
+- [gets-linger-after-borrowers](gets-linger-after-borrowers.md): A finished `get` can stay 30 s longer, after followers have copied a part (open)
+- [given-seal-opens-closed-file](given-seal-opens-closed-file.md): Under `--seal`, a file that had been closed since sealing arrived open
+- [google-publisher-needs-delete](google-publisher-needs-delete.md): A publisher on Google was told to check the wrong rights
+- [grant-fills-disk-and-lapses](grant-fills-disk-and-lapses.md): A recursive grant filled the disk, and half of it was lost
+- [grown-file-keeps-old-digest](grown-file-keeps-old-digest.md): A file of one piece grew, and kept its old digest
+- [held-rollback-takes-newer-index](held-rollback-takes-newer-index.md): A rollback to a held release got the withdrawn release's local files
+- [honest-members-relay-forged-recipe](honest-members-relay-forged-recipe.md): One follower made honest members serve forged pieces
+- [hooks-use-up-descriptors](hooks-use-up-descriptors.md): With many datasets, hooks ran out of descriptors
+- [hotfix-revives-deleted-local-file](hotfix-revives-deleted-local-file.md): A deleted local file came back, if a hotfix had been in use while the version waited
+- [huge-file-fails-on-minio](huge-file-fails-on-minio.md): A file of 151 GB could not be published to MinIO over HTTPS
+- [hung-prepare-blocks-the-fix](hung-prepare-blocks-the-fix.md): A hung --prepare held up every later release
+- [hung-vault-passes-for-current](hung-vault-passes-for-current.md): Agents behind a hung mount passed for current
+- [idle-agent-misses-closed-file](idle-agent-misses-closed-file.md): Under `--seal`, an idle agent does not learn that a file has been closed at the vault (open)
+- [idle-check-buys-pointer](idle-check-buys-pointer.md): An idle agent pays a chunk for each check of an unchanged pointer (open)
+- [idle-dataset-keeps-its-room](idle-dataset-keeps-its-room.md): A dataset whose vault was away at the start gave up no version
+- [kept-versions-fill-memory](kept-versions-fill-memory.md): An agent's memory grew with each version that it kept
+- [kill-leaves-belied-facts](kill-leaves-belied-facts.md): A later job took back damage that a hash had mended
+- [killed-get-keeps-pledge](killed-get-keeps-pledge.md): A killed get kept the room of its whole copy
+- [killed-publish-blocks-resume](killed-publish-blocks-resume.md): A killed `publish` left no room to resume
+- [lagging-lister-misleads-fleet](lagging-lister-misleads-fleet.md): Nodes said done with the listing of a server that lagged
+- [lapsed-hook-runs-on](lapsed-hook-runs-on.md): A stalled machine's hook ran beside the next holder's
+- [liars-zero-keeps-followers-forgery](liars-zero-keeps-followers-forgery.md): `--liars 0` kept what a follower had forged under the crash rule
+- [local-file-becomes-setuid](local-file-becomes-setuid.md): The copy of a local file was setuid to the agent's user
+- [local-writer-breaks-fuse-lock](local-writer-breaks-fuse-lock.md): A command on a file server made one on sshfs delete the pointer
+- [lockdown-erases-private-rule](lockdown-erases-private-rule.md): A `chmod -R` of the whole copy erased a private folder's line
+- [long-return-keeps-stale-local-file](long-return-keeps-stale-local-file.md): After a rollback by two releases, a return brought no local file along
+- [lost-object-strands-fleet](lost-object-strands-fleet.md): If a release has lost an object, a few `get`s fail and the rest wait
+- [low-room-deletes-all-versions](low-room-deletes-all-versions.md): A disk just under a tenth free lost every kept version at once
+- [lying-lister-forges-hashed-file](lying-lister-forges-hashed-file.md): One lying node forged a file that had a SHA-256
+- [maintenance-page-passes-for-upload](maintenance-page-passes-for-upload.md): A gateway's page with status 200 passed for a write, and for an empty listing
+- [marker-vouches-for-cached-list](marker-vouches-for-cached-list.md): A marker vouched for half a list that a cache had kept
+- [mirror-takes-agent-back](mirror-takes-agent-back.md): An agent went back to a withdrawn release at a mirror that lagged
+- [missed-goodbye-fails-wait](missed-goodbye-fails-wait.md): A follower's exit needed many witnesses
+- [moved-in-local-folder-is-lost](moved-in-local-folder-is-lost.md): A folder of local files that was moved in during a roll-out was lost
+- [named-release-refused-behind-cache](named-release-refused-behind-cache.md): `get --release NAME` never finished behind a cache that ignores queries
+- [namesake-follower-passes-wait](namesake-follower-passes-wait.md): A follower with the operator's name passed the wait
+- [new-hash-trusts-old-reads](new-hash-trusts-old-reads.md): Reads of a file's last version were taken for the next, though its hash had changed
+- [new-pointer-loses-its-group](new-pointer-loses-its-group.md): A new pointer lost the group that the operator had given
+- [no-switch-repair-ends-pins](no-switch-repair-ends-pins.md): A repair with `--no-switch` ended every pin
+- [odd-link-publishes-outside-files](odd-link-publishes-outside-files.md): `publish` followed a link that it could not record
+- [old-receipt-deletes-local-file](old-receipt-deletes-local-file.md): After a roll-out was given up, a local file was deleted without a word
+- [old-versions-starve-other-dataset](old-versions-starve-other-dataset.md): One dataset's old versions starved another of room
+- [one-follower-shuts-out-all](one-follower-shuts-out-all.md): One hostile follower can keep every place for followers (open)
+- [one-follower-takes-all-loans](one-follower-takes-all-loans.md): One hostile follower can hold every loan (open)
+- [one-liar-cuts-settle-short](one-liar-cuts-settle-short.md): One lying member made honest agents skip `--settle`
+- [one-liar-defeats-tolerate](one-liar-defeats-tolerate.md): One liar defeated `--tolerate`
+- [one-liar-names-fleets-release](one-liar-names-fleets-release.md): One liar named the fleet's release
+- [one-rename-taints-later-syncs](one-rename-taints-later-syncs.md): One rename made a sync with no checksums buy every later release again
+- [open-mode-hides-denying-acl](open-mode-hides-denying-acl.md): `publish` gave a file to a user whom its access list denied
+- [outage-ends-publish](outage-ends-publish.md): A minute of throttling ended `publish`
+- [oversized-release-blocks-rollback](oversized-release-blocks-rollback.md): A release that was too large blocked the rollback
+- [oversized-release-deletes-shared-versions](oversized-release-deletes-shared-versions.md): A release that could never fit deleted versions that shared their files
+- [overtaken-sync-slows-later-ones](overtaken-sync-slows-later-ones.md): After one sync was overtaken, every later sync spun before done
+- [passing-404-voids-repair](passing-404-voids-repair.md): One 404 made a repair do nothing
+- [plan-omits-idle-bill](plan-omits-idle-bill.md): `mete plan` forecast that an idle day costs no chunks
+- [pointer-recipe-loses-releases](pointer-recipe-loses-releases.md): The recipe for a lost pointer picked a backup's list
+- [power-cut-empties-local-file](power-cut-empties-local-file.md): A power cut during a switch left local files empty
+- [power-cut-hides-edit-from-nodes](power-cut-hides-edit-from-nodes.md): After a power cut at the source, `get` kept a file's old bytes
+- [power-cut-hides-edit-from-publish](power-cut-hides-edit-from-publish.md): After a power cut, `publish` released a file's old bytes
+- [preallocating-hook-never-gets-room](preallocating-hook-never-gets-room.md): A hook that reserves its output never got room
+- [prepare-gets-link-not-folder](prepare-gets-link-not-folder.md): The path that --prepare got was a link
+- [preparing-dataset-blocks-another](preparing-dataset-blocks-another.md): A dataset's --prepare kept another waiting for room
+- [processes-share-room-and-jam](processes-share-room-and-jam.md): Two processes each took half of the room for one copy (open)
+- [proxy-page-passes-for-upload](proxy-page-passes-for-upload.md): A proxy's page for the pointer's write made `publish` delete the list in use
+- [publish-ignores-renewed-credentials](publish-ignores-renewed-credentials.md): `publish` ignored a renewed file of credentials
+- [publish-opens-private-file](publish-opens-private-file.md): `publish` put a private file in a repository that everybody could read
+- [publish-opens-private-folders](publish-opens-private-folders.md): `publish` opened every folder below its repository
+- [publish-passes-nodes-limits](publish-passes-nodes-limits.md): `publish` pointed the fleet at a release that every node refuses
+- [quoted-etag-blocks-publish](quoted-etag-blocks-publish.md): A store that wants bare ETags was left with half a repository
+- [race-on-fuse-deletes-pointer](race-on-fuse-deletes-pointer.md): On FUSE the loser of a race deleted the pointer
+- [read-digest-unchecked-among-liars](read-digest-unchecked-among-liars.md): Where peers may lie, only its readers checked a digest that came with a read
+- [refetched-release-pins-itself](refetched-release-pins-itself.md): An agent took its own link for a pin
+- [refetched-version-skips-hook](refetched-version-skips-hook.md): The hook did not run on a version that was fetched again
+- [refetched-version-skips-prepare](refetched-version-skips-prepare.md): A version that was fetched again was in use before --prepare had passed it
+- [regional-copy-fires-bill-alert](regional-copy-fires-bill-alert.md): `--regional-copy` fired the alert for the bill
+- [rehash-cannot-mend-unreadable-object](rehash-cannot-mend-unreadable-object.md): `--rehash` could not mend an object that the store refuses
+- [release-list-lacks-trust-cache](release-list-lacks-trust-cache.md): `mete release URL` advised a flag that it lacked
+- [release-number-loses-its-zero](release-number-loses-its-zero.md): `release = 1.10` in a settings file copied the release 1.1
+- [remount-hides-edit-from-old-facts](remount-hides-edit-from-old-facts.md): An upgraded or once sealed copy kept old bytes after its source had been mounted again
+- [remount-stops-all-hooks](remount-stops-all-hooks.md): After a mount died in mid-hook, a lone agent ran no hook again
+- [removed-link-loses-local-files](removed-link-loses-local-files.md): With `current` absent, no local file was carried, and all were deleted
+- [removed-release-link-dangles-current](removed-release-link-dangles-current.md): The link of the release in use was not put back
+- [renamed-small-files-move-again](renamed-small-files-move-again.md): Nodes sent each other small files that were only renamed
+- [renumbered-shards-are-rebought](renumbered-shards-are-rebought.md): A release that renumbered files in mid-sync wrote over saved pieces
+- [repair-destroys-twinned-edit](repair-destroys-twinned-edit.md): A repair destroyed an edit in a tree that had a twin
+- [repair-disarms-unmounted-guard](repair-disarms-unmounted-guard.md): A repair or a forget disarmed the guard against an unmounted disk
+- [repair-ends-file-hold](repair-ends-file-hold.md): A repair ended a job's hold
+- [repair-rewrites-releases-times](repair-rewrites-releases-times.md): A repair gave a release the times of the folder
+- [repair-takes-forgery-despite-hash](repair-takes-forgery-despite-hash.md): A repair took a liar's bytes for a file that has a SHA-256
+- [repeat-crosses-its-answer](repeat-crosses-its-answer.md): The vault can serve a repeated request after its chunks are saved (open)
+- [repeated-flag-drops-first](repeated-flag-drops-first.md): A second `--files-from`, `--checksums` or `--hosts` silently replaced the first
+- [repeats-pass-small-ceiling](repeats-pass-small-ceiling.md): In a small fleet, repeats took a member past its ceiling
+- [replaced-pod-counts-as-down](replaced-pod-counts-as-down.md): A replaced pod counted twice
+- [rerun-prepare-meets-leftovers](rerun-prepare-meets-leftovers.md): --prepare ran again on the files of its failed run
+- [reseal-keeps-changed-files](reseal-keeps-changed-files.md): `mete seal --reuse --ignore-etags --trust-mtime` kept the hashes of changed files
+- [reset-tether-passes-wait](reset-tether-passes-wait.md): A reset tether passed for a departure
+- [restart-rebuys-guessed-pack](restart-rebuys-guessed-pack.md): A restart just after an import bought unchanged files again
+- [restart-retimes-held-version](restart-retimes-held-version.md): A restart gave new times to a held version
+- [restarted-agent-never-ready](restarted-agent-never-ready.md): A restarted agent was not ready until its next switch
+- [restarted-get-mends-from-old-version](restarted-get-mends-from-old-version.md): A restarted `get` mended a piece from another version with the same XXH3
+- [restarted-gets-forget-paused-holder](restarted-gets-forget-paused-holder.md): With no roster, a restart ends a `get`'s wait for a paused member
+- [restore-in-rollout-stays-old](restore-in-rollout-stays-old.md): A folder that was restored during a roll-out stayed on the backup's release
+- [restored-file-hides-old-rot](restored-file-hides-old-rot.md): Rot that the operator had mended came back in a later release
+- [resumed-prepare-writes-into-current](resumed-prepare-writes-into-current.md): --prepare wrote into the version in use through a link from an earlier run
+- [return-name-damages-index](return-name-damages-index.md): A name that was a carriage return made an index count as damaged
+- [reuse-believes-stale-hash](reuse-believes-stale-hash.md): With `--reuse`, a stale list gave the last release's files, and later syncs kept them
+- [reuse-misses-equal-shards](reuse-misses-equal-shards.md): `--reuse` took nothing of five or more moved files of one size
+- [reused-bytes-omit-found-files](reused-bytes-omit-found-files.md): After a change of piece size, `reused_bytes` left out files that were reused
+- [roll-forward-deletes-local-file](roll-forward-deletes-local-file.md): A rollback and a return deleted the only copy of a local file
+- [rollback-rebuys-file-list](rollback-rebuys-file-list.md): On a rollback every node buys the list of files again (open)
+- [rollback-reruns-hook-under-job](rollback-reruns-hook-under-job.md): A rollback ran the hook again under a job
+- [rollout-bills-wiped-member](rollout-bills-wiped-member.md): During a roll-out, a member with an empty disk buys its share of a release that its peers keep (open)
+- [rollout-neglects-version-in-use](rollout-neglects-version-in-use.md): Nobody checked the version in use during a roll-out
+- [rollout-undoes-recursive-grant](rollout-undoes-recursive-grant.md): Under a default ACL, a recursive grant was lost at a switch
+- [room-jam-never-clears](room-jam-never-clears.md): A jam between one agent's datasets never cleared
+- [rotten-lender-is-never-told](rotten-lender-is-never-told.md): A node lends a rotten piece again and again, and never repairs it
+- [rotten-twin-rebuys-sound-file](rotten-twin-rebuys-sound-file.md): A small file that had rotted in a twin was bought again
+- [scale-down-haunts-page](scale-down-haunts-page.md): A running page counted stopped nodes as down
+- [sealed-read-takes-wrong-version](sealed-read-takes-wrong-version.md): A read under a seal was later taken for the seal's version
+- [second-dataset-refuses-sparse-file](second-dataset-refuses-sparse-file.md): A second dataset made an agent refuse a sparse file
+- [second-publisher-shuts-out-first](second-publisher-shuts-out-first.md): A second publisher shut the repository's owner out
+- [second-rollout-loses-local-files](second-rollout-loses-local-files.md): A canary that had gone back carried no local file when it switched again
+- [setgid-repository-refuses-publish](setgid-repository-refuses-publish.md): A publisher outside the group of a setgid repository could not publish
+- [shared-disk-voids-keep-age](shared-disk-voids-keep-age.md): On a disk that other data had filled, an age in --keep kept nothing
+- [shared-listing-drops-own-files](shared-listing-drops-own-files.md): A node said done with the tree that another account was shown
+- [silent-request-hangs-publish](silent-request-hangs-publish.md): A silent request held `publish` for ever
+- [skipped-rename-rebuys-file](skipped-rename-rebuys-file.md): A node that missed a renaming release bought the whole file after its next edit
+- [skipped-version-blends-fresh-copy](skipped-version-blends-fresh-copy.md): An agent that had missed a version said done with a blend of two
+- [slow-chmod-misses-later-files](slow-chmod-misses-later-files.md): A slow `chmod -R` did not hold for later names
+- [slurm-relative-out-misses-home](slurm-relative-out-misses-home.md): Under Slurm, a relative `--out` started in the job's folder
+- [sparse-file-jams-second-dataset](sparse-file-jams-second-dataset.md): An agent with two datasets called an empty disk full
+- [sparse-local-file-blocks-releases](sparse-local-file-blocks-releases.md): A sparse local file filled the disk, and blocked every release
+- [stale-etag-defeats-cache-bypass](stale-etag-defeats-cache-bypass.md): With `--checksums`, a stale cache's ETag fails the sync (open)
+- [stale-password-closes-sound-copy](stale-password-closes-sound-copy.md): Under `--seal`, a refused password closed every file of a sound copy
+- [starred-exclude-keeps-subfolders](starred-exclude-keeps-subfolders.md): The manual did not say that `--exclude 'private/*'` keeps that folder's subfolders
+- [stopped-fleet-loses-goodbyes](stopped-fleet-loses-goodbyes.md): A fleet that was stopped together lost its goodbyes
+- [stopped-forget-refuses-rerun](stopped-forget-refuses-rerun.md): A stopped `--forget` of an unfinished release could not be run again
+- [stopped-node-rebuys-file-list](stopped-node-rebuys-file-list.md): A node that is stopped while it reads the list of files keeps none of it (open)
+- [stray-write-rebuys-kept-piece](stray-write-rebuys-kept-piece.md): After a stray write to `current`, the next release bought a piece that an older version had intact
+- [stuck-prepare-fires-no-alert](stuck-prepare-fires-no-alert.md): A stuck `--prepare` fired no alert
+- [switch-overwrites-prepared-file](switch-overwrites-prepared-file.md): The switch replaced a file that `--prepare` had made
+- [taken-room-rebuys-small-files](taken-room-rebuys-small-files.md): Each try on a full disk can pay for a few small files again (open)
+- [tar-restore-keeps-stale-local-file](tar-restore-keeps-stale-local-file.md): After a restore from tar, the switch took local files back to their old bytes
+- [thirty-datasets-pass-memory](thirty-datasets-pass-memory.md): An agent with thirty datasets of 12,000 files passes 256 MiB (open)
+- [tolerance-covers-a-mirror](tolerance-covers-a-mirror.md): `--tolerate` covered the only agent of a mirror
+- [tolerated-node-fails-wait](tolerated-node-fails-wait.md): A tolerated node failed the wait
+- [touched-shard-voids-reuse](touched-shard-voids-reuse.md): Under a seal, one touched file stopped `--reuse` from lending any file of its size
+- [trimmed-jobs-rebuy-saved](trimmed-jobs-rebuy-saved.md): Saved chunks were deleted on a disk with room to spare
+- [unanswered-request-hangs-every-writer](unanswered-request-hangs-every-writer.md): One unanswered request hung every writer
+- [unmounted-vault-reopens-closed-file](unmounted-vault-reopens-closed-file.md): Under `--seal`, a restart with the vault unmounted opened a closed file
+- [unreadable-folder-blocks-releases](unreadable-folder-blocks-releases.md): A folder that the agent could not open blocked every release
+- [upgrade-keeps-stale-local-file](upgrade-keeps-stale-local-file.md): After an upgrade in a roll-out, the switch took local files back to their old bytes
+- [upgrade-rebuys-unvoted-reads](upgrade-rebuys-unvoted-reads.md): After an upgrade from dea0d410 in mid-sync, a member read again what it had read
+- [upgraded-pods-stay-down](upgraded-pods-stay-down.md): The old pods stayed down after a rolling upgrade
+- [uploaded-link-blocks-seal](uploaded-link-blocks-seal.md): On Google and Azure, a link that was uploaded as a copy blocked `mete seal --from`
+- [vault-seal-unfit-by-path](vault-seal-unfit-by-path.md): A seal that was made through `mete vault` did not fit the same folder by its path
+- [vault-upgrade-rebuys-rollback](vault-upgrade-rebuys-rollback.md): An agent that had been rolled back bought its copy again when `mete vault` was upgraded
+- [vault-upgrade-rebuys-seal](vault-upgrade-rebuys-seal.md): The first `mete seal --reuse` through an upgraded vault reads every file
+- [verify-fails-local-files](verify-fails-local-files.md): `mete verify` failed every version that had local files
+- [wait-forgets-crashed-agent](wait-forgets-crashed-agent.md): A crashed agent dropped out of status
+- [wait-misses-hidden-mirror](wait-misses-hidden-mirror.md): The wait missed a mirror behind the same URL
+- [wait-skips-failed-agents](wait-skips-failed-agents.md): A wait did not ask failed agents to check the vault
+- [wait-times-out-on-datasets](wait-times-out-on-datasets.md): The wait timed out on many datasets
