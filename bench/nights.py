@@ -14,22 +14,21 @@ Caps on links and disks, and any faults, are yours to set between the steps.
     pack FILE            anywhere: put the logs in FILE, which is a .tar.xz
 
 Release 0 is two tiny files, so that the fleet is idle when a night begins. Release 1 is a tree of new data, and releases 2 and 3 each change 1% of it.
-PROGRAM is mete, old or torrent. The kit is a folder with mete-lab. To run the rivals, add an earlier mete as old, and torrent.py.
+PROGRAM is mete, old or torrent. The kit is a folder with mete-lab and rig.py. To run the rivals, add an earlier mete as old, and torrent.py.
 """
 import argparse
-import hashlib
 import json
 import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from pathlib import Path
+
+import rig
 
 PORT, RELEASES, SMALL_FILES = 8400, 4, 1000
 
@@ -55,23 +54,7 @@ def run(*command):
 
 
 def note(log, **fields):
-    with open(args.logs / log, "a") as file:
-        print(json.dumps({"t": round(time.time(), 3), **fields}), file=file)
-
-
-def ask_vault(path):
-    request = urllib.request.Request(f"http://{args.vault}:{PORT}/{path}", headers={"Authorization": "Basic cmlnOng="})  # rig:x
-    with urllib.request.urlopen(request, timeout=30) as answer:
-        return answer.read()
-
-
-def tree_hash(top):
-    """Returns a SHA-256 of the names and bytes of the files under top."""
-    whole = hashlib.sha256()
-    for path in sorted(path for path in top.rglob("*") if path.is_file()):
-        with open(path, "rb") as file:
-            whole.update(f"{path.relative_to(top)} {hashlib.file_digest(file, 'sha256').hexdigest()}\n".encode())
-    return whole.hexdigest()
+    rig.note(args.logs / log, **fields)
 
 
 def init(hosts):
@@ -129,7 +112,7 @@ def prepare():
         if rivals:
             run(*old, "seal", "--from", trees[number], "--out", args.work / f"{number}.seal", "--peers", peers)
             run(*torrent, "make", trees[number], "--out", args.work / f"{number}.torrent")
-        (served / f"{number}.sha256").write_text(tree_hash(trees[number]))
+        (served / f"{number}.sha256").write_text(rig.tree_hash(trees[number]))
 
     for number, tree in enumerate(trees):
         began = time.time()
@@ -170,19 +153,7 @@ def switch(program, number):
 
 
 def sample(child=None):
-    """Logs this machine's counters twice a second."""
-    route = subprocess.check_output(["ip", "-json", "route", "get", socket.gethostbyname(first_other_host())])
-    link, device = Path("/sys/class/net", json.loads(route)[0]["dev"], "statistics"), os.stat(args.work).st_dev
-    disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-    with open(args.logs / "counters", "a", buffering=1) as log:
-        while not child or child.poll() is None:
-            user, nice, system, idle, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-            own = Path(f"/proc/{child.pid if child else 'self'}/stat").read_text().rsplit(")", 1)[1].split()
-            io = [int(word) for word in disk.read_text().split()]
-            print(f"{time.time():.2f}", user + nice + system + irq + softirq, idle + iowait, steal, int(own[11]) + int(own[12]), int(own[21]) // 256,
-                  *(int((link / name).read_text()) // 1000 for name in ("rx_bytes", "tx_bytes")),
-                  io[2] * 512 // 1000, io[6] * 512 // 1000, io[0], io[4], io[9], os.cpu_count(), file=log)
-            time.sleep(0.5)
+    rig.sample_machine(args.logs / "counters", args.work, first_other_host(), child)
 
 
 def note_seal_reads():
@@ -259,7 +230,7 @@ def drop_caches():
 def check(program, number):
     """Also leaves the page cache empty of the copies, as a day of other work would."""
     drop_caches()
-    exact = tree_hash(copy_of(program).resolve()) == ask_vault(f"{number}.sha256").decode()
+    exact = rig.tree_hash(copy_of(program).resolve()) == rig.ask_vault(f"{args.vault}:{PORT}", f"{number}.sha256").decode()
     drop_caches()
     note("events.jsonl", event="checked", exact=exact, used=shutil.disk_usage(args.work).used)
     sys.exit(0 if exact else "WRONG COPY")
