@@ -11,7 +11,6 @@ To try a power cut, give one RUN, cut the power of some peers, and start this ag
 """
 import argparse
 import hashlib
-import http.server
 import json
 import os
 import shutil
@@ -20,7 +19,8 @@ import statistics
 import subprocess
 import threading
 import time
-import urllib.request
+
+from meetings import Meetings, attend, wait_for
 
 VAULT_PORT, MEETING_PORT, CHUNK = 8400, 8401, 10000
 
@@ -46,37 +46,8 @@ first_vault = next(iter(vaults.values()))
 data = ["--generate", str(args.bytes), "--seed", args.seed]
 
 
-def wait_for(host, port):
-    while True:
-        try:
-            return socket.create_connection((host, port)).close()
-        except OSError:
-            time.sleep(0.1)
-
-
-class Meetings(http.server.ThreadingHTTPServer):
-    """Answers a POST to /TOPIC once every machine has made one, with what they all said."""
-
-    request_queue_size = 1024
-    daemon_threads = False
-    said, changed = {}, threading.Condition()
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            word = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            with Meetings.changed:
-                said = Meetings.said.setdefault(self.path, {})
-                said.update(word)
-                Meetings.changed.notify_all()
-                Meetings.changed.wait_for(lambda: len(said) == len(peers) + len(vaults))
-            self.send_response_only(200)
-            self.end_headers()
-            self.wfile.write(json.dumps(said).encode())
-
-
 def meet(topic, word=None):
-    with urllib.request.urlopen(f"http://{first_vault}:{MEETING_PORT}/{topic}", json.dumps({args.host: word}).encode()) as answer:
-        return json.load(answer)
+    return attend(first_vault, MEETING_PORT, topic, args.host, word)
 
 
 def start_time(number):
@@ -155,8 +126,7 @@ def main():
     true_sum = None
     if args.host == first_vault:
         true_sum = subprocess.check_output([args.mete, "vault", "sum", *data], text=True).split()[0]
-        meetings = Meetings(("", MEETING_PORT), Meetings.Handler)
-        threading.Thread(target=meetings.serve_forever, daemon=True).start()
+        Meetings(MEETING_PORT, len(peers) + len(vaults))
     wait_for(first_vault, MEETING_PORT)
     for number, run in enumerate(args.runs):
         if args.host in peers:

@@ -82,8 +82,13 @@ func (r *run) forge(reader, file string, chunk int64, data []byte) {
 	if g.Collude {
 		reader = ""
 	}
-	random := rand.New(rand.NewPCG(r.Seed^nameHash(reader), uint64(first+chunk)))
-	if random.IntN(g.ForgeOneIn) == 0 {
+	Forge(r.Seed^nameHash(reader), g.ForgeOneIn, first+chunk, data)
+}
+
+// Forge flips a bit in one of every oneIn chunks. The seed picks the chunks and the bits.
+func Forge(seed uint64, oneIn int, chunk int64, data []byte) {
+	random := rand.New(rand.NewPCG(seed, uint64(chunk)))
+	if random.IntN(oneIn) == 0 {
 		data[random.IntN(len(data))] ^= 1
 	}
 }
