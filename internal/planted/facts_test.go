@@ -30,7 +30,7 @@ var inFacts = []mutant{
 		"facts.TestWhatEachKindOfEvidenceIsWorth", "another member's read: the verdict is"},
 	{"another member's read cast as a vote", "facts/judge.go", "return j.isSelf(why.Reader) && (why.ExactReads", "return (why.ExactReads",
 		"facts.TestWhatEachKindOfEvidenceIsWorth", "another member's read: the verdict is"},
-	{"bytes believed that no fact names", "replica/span.go", "v.named[key] = f.Names(v.data[f.Off-s.from:][:f.Len])", "v.named[key] = true",
+	{"bytes believed that no fact names", "replica/span.go", "v.named[key] = f.Names(v.data[f.Off-v.from:][:f.Len])", "v.named[key] = true",
 		"replica.TestRotIsNotInherited", "wrong root"},
 	{"a forgeable root that proves a hash", "facts/judge.go", " || Doubts(j.job, f.Why) {\n\t\t\tcontinue", " {\n\t\t\tcontinue",
 		"facts.TestWhatEachKindOfEvidenceIsWorth", "a hash by a forgeable root"},

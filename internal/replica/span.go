@@ -22,12 +22,15 @@ func (b *fileImport) spanPieces() int { return max(spanBytes/b.job.Layout.PieceS
 type span struct {
 	*fileImport
 	first, end int
-	from, to   int64 // the bytes that their facts name
-	views      map[*candidate]*view
+	// whole is all of the span in the first candidate that was read, which usually has most of the bytes. Each of the others
+	// is read an extent at a time and not kept, so that memory does not grow with the number of versions.
+	whole *view
 }
 
-// A view is a span of one candidate.
+// A view is some bytes of one candidate.
 type view struct {
+	of    *candidate
+	from  int64
 	data  []byte
 	named map[hashed]bool
 }
@@ -39,16 +42,31 @@ type hashed struct {
 }
 
 func (b *fileImport) newSpan(first, end int) *span {
-	last := b.job.Layout.Extent(b.file, end-1)
-	s := &span{fileImport: b, first: first, end: end, from: b.job.Layout.Extent(b.file, first).Offset, to: last.Offset + int64(last.Size), views: map[*candidate]*view{}}
-	from, to := s.from, s.to
-	a, z := b.around(from, to)
-	for _, f := range b.facts[a:z] {
-		if f.End() > from {
-			s.from, s.to = min(s.from, f.Off), max(s.to, f.End())
+	return &span{fileImport: b, first: first, end: end}
+}
+
+// viewOf reads an extent of a candidate, and as much around it as the extent's facts name.
+func (s *span) viewOf(c *candidate, e dataset.Extent) (*view, error) {
+	if s.whole != nil && s.whole.of == c {
+		return s.whole, nil
+	}
+	start, last := e.Offset, e
+	if s.whole == nil {
+		start, last = s.job.Layout.Extent(s.file, s.first).Offset, s.job.Layout.Extent(s.file, s.end-1)
+	}
+	from, to := start, last.Offset+int64(last.Size)
+	a, z := s.around(from, to)
+	for _, f := range s.facts[a:z] {
+		if f.End() > start {
+			from, to = min(from, f.Off), max(to, f.End())
 		}
 	}
-	return s
+	v := &view{c, from, make([]byte, to-from), map[hashed]bool{}}
+	if _, err := c.ReadAt(v.data, from); err != nil {
+		return nil, err
+	}
+	s.whole = cmp.Or(s.whole, v)
+	return v, nil
 }
 
 // A chunk is the verdict on one billed chunk of an extent.
@@ -58,29 +76,30 @@ type chunk struct {
 	named    bool // facts name all its bytes
 	rank     int  // of a guess: the higher, the newer the version that it comes from
 	source   *candidate
+	namedBy  []facts.Fact // those of its extent that name the source's bytes, as they were read
 }
 
 // namedIn returns the facts that overlap an extent, and that name a candidate's bytes. It also returns those bytes, unless there are no facts to read them for.
 func (s *span) namedIn(c *candidate, e dataset.Extent) (named []facts.Fact, data []byte, err error) {
-	var unnamed []facts.Fact
+	var (
+		unnamed []facts.Fact
+		v       *view
+	)
 	first, end := s.around(e.Offset, e.Offset+int64(e.Size))
 	for _, f := range s.facts[first:end] {
 		if c.spoilt || f.End() <= e.Offset || f.End() > max(c.info.Size, 0) && c.loose == nil {
 			continue
 		}
-		v := s.views[c]
 		if v == nil {
-			v = &view{make([]byte, s.to-s.from), map[hashed]bool{}}
-			if _, err := c.ReadAt(v.data, s.from); err != nil {
+			if v, err = s.viewOf(c, e); err != nil {
 				return nil, nil, err
 			}
-			s.views[c] = v
 		}
 		key := hashed{f.Off, f.Len, f.Hasher, f.Hash}
 		if _, tried := v.named[key]; !tried {
-			v.named[key] = f.Names(v.data[f.Off-s.from:][:f.Len])
+			v.named[key] = f.Names(v.data[f.Off-v.from:][:f.Len])
 		}
-		if data = v.data[e.Offset-s.from:][:e.Size]; v.named[key] {
+		if data = v.data[e.Offset-v.from:][:e.Size]; v.named[key] {
 			named = append(named, f)
 		} else if f.Why.Final {
 			unnamed = append(unnamed, f)
@@ -108,7 +127,7 @@ func (s *span) examine(c *candidate, e dataset.Extent) (chunks []chunk, data []b
 			n++
 		}
 		next := parts[n]
-		next.from, next.to, next.source = at, s.job.Layout.BilledEnd(e, at), c
+		next.from, next.to, next.source, next.namedBy = at, s.job.Layout.BilledEnd(e, at), c, named
 		for m := n + 1; cuts[m] < e.Offset+int64(next.to); m++ {
 			next.Verdict, next.named = weaker(next.Verdict, parts[m].Verdict), next.named && parts[m].named
 		}

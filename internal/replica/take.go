@@ -190,7 +190,7 @@ func (t *taking) takeSpan(first, end int) error {
 			err = t.refusal(x)
 		}
 		if err == nil && x.chunks != nil {
-			err = t.take(s, piece, x)
+			err = t.take(piece, x)
 		}
 		if err != nil {
 			return err
@@ -200,7 +200,7 @@ func (t *taking) takeSpan(first, end int) error {
 }
 
 // take records an extent if all of it will do, and otherwise those of its chunks that will.
-func (t *taking) take(s *span, piece int, x assembly) error {
+func (t *taking) take(piece int, x assembly) error {
 	v := x.weakest()
 	if v.Standing < facts.Quarantined {
 		return t.keepChunks(piece, x)
@@ -222,7 +222,7 @@ func (t *taking) take(s *span, piece int, x assembly) error {
 			return err
 		}
 	}
-	found := t.derive(s, x, root)
+	found := t.derive(x, root)
 	if v.Standing == facts.Settled && !v.Summed && facts.Proves(t.is.Checksum) { // so that the hash leads to these bytes, should the file be renamed
 		why := t.evidence(facts.Told)
 		why.Guessed, why.Forgeable, why.Mirrored = true, true, why.Mirrored || v.ByHash
@@ -250,12 +250,12 @@ func (t *taking) rootFact(x assembly, root dataset.Hash, why *facts.Evidence) fa
 }
 
 // derive returns facts that say of an extent's root what others say of its bytes, so that the next job need not read them.
-func (t *taking) derive(s *span, x assembly, root dataset.Hash) (derived []facts.Fact) {
+func (t *taking) derive(x assembly, root dataset.Hash) (derived []facts.Fact) {
 	c := x.source()
 	if c == nil {
 		return nil
 	}
-	named, _, _ := s.namedIn(c, x.Extent) // which has been read
+	named := slices.Clip(x.chunks[0].namedBy)
 	whole := t.rootFact(x, root, nil)
 	if c.summed != nil {
 		why := *c.summed.Why
