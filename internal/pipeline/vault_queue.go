@@ -71,6 +71,7 @@ func (v *Vault) dispatch() {
 		n, due := v.nextRange()
 		if n > 0 && background.TakeBuffer(v.job.Layout.PieceSize(), v.load.out < 2) { // otherwise the end of a request wakes it
 			run := slices.Clone(v.queue[:n])
+			clear(v.queue[:n]) // or the queue would keep these reads and their buffers for as long as the job is served
 			v.queue = v.queue[n:]
 			v.load.add(1)
 			v.piecesOut.add(n)
