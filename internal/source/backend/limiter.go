@@ -26,11 +26,13 @@ const longQueue = 2 * time.Second
 const recovered = 32
 
 // A Limiter bounds the requests that are out at once. The bound rises while answers come promptly, since latency then
-// sets the rate. It falls when answers queue or fail. The zero value is ready, and it is safe for concurrent use.
+// sets the rate. It falls when answers queue or fail. It also keeps to its Share of the process's requests.
+// The zero value is ready, and it is safe for concurrent use.
 type Limiter struct {
 	mu       sync.Mutex
 	change   float64 // the bound, less Concurrency
 	out      int
+	share    *Share          // that out is counted in
 	waiting  []chan struct{} // oldest first
 	quickest time.Duration
 	refused  bool // some request has failed, so the bound rises only slowly
@@ -43,7 +45,19 @@ type Limiter struct {
 	scouted time.Time       // when one last was, without an answer to go by
 }
 
-func (l *Limiter) full() bool { return float64(l.out+1) > Concurrency+l.change }
+// allows reports whether so many more places may be taken.
+func (l *Limiter) allows(more int) bool {
+	return float64(l.out+more) <= Concurrency+l.change && l.share.allows(l.out+more, more)
+}
+
+// take takes places, or with a negative number gives them back.
+func (l *Limiter) take(places int) {
+	if l.out == 0 {
+		l.share = ProcessShare()
+	}
+	l.share.move(l.out, l.out+places)
+	l.out += places
+}
 
 // Acquire waits for a place. Callers get theirs in the order in which they asked.
 // A caller keeps its place while it waits to repeat a request, so that a busy vault is left in peace.
@@ -61,7 +75,7 @@ func (l *Limiter) Acquire(ctx context.Context) error {
 			if at := slices.Index(l.waiting, turn); at >= 0 {
 				l.waiting = slices.Delete(l.waiting, at, at+1)
 			} else {
-				l.out--
+				l.take(-1)
 			}
 		})
 		return ctx.Err()
@@ -71,8 +85,8 @@ func (l *Limiter) Acquire(ctx context.Context) error {
 // TryAcquire takes a place if one is free.
 func (l *Limiter) TryAcquire() (ok bool) {
 	l.update(func() {
-		if ok = !l.full(); ok {
-			l.out++
+		if ok = l.allows(1); ok {
+			l.take(1)
 		}
 	})
 	return ok
@@ -82,7 +96,7 @@ func (l *Limiter) TryAcquire() (ok bool) {
 func (l *Limiter) Exceeded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return float64(l.out) > Concurrency+l.change
+	return !l.allows(0)
 }
 
 // aftermath is how long after an outage other readers may still be finding out that it is over.
@@ -96,7 +110,7 @@ func (l *Limiter) Outage() bool {
 }
 
 // Release gives a place back.
-func (l *Limiter) Release() { l.update(func() { l.out-- }) }
+func (l *Limiter) Release() { l.update(func() { l.take(-1) }) }
 
 // Observe takes the outcome of a request, and how long the vault took to begin its answer.
 func (l *Limiter) Observe(wait time.Duration, err error) {
@@ -170,8 +184,8 @@ func (l *Limiter) rest(ctx context.Context, gap, longest time.Duration) error {
 func (l *Limiter) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for change(); len(l.waiting) > 0 && !l.full(); l.waiting = l.waiting[1:] {
-		l.out++
+	for change(); len(l.waiting) > 0 && l.allows(1); l.waiting = l.waiting[1:] {
+		l.take(1)
 		close(l.waiting[0])
 	}
 }

@@ -1,7 +1,9 @@
 package rest_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -10,7 +12,6 @@ import (
 	"time"
 
 	"mete/internal/faketime"
-	"mete/internal/knownbug"
 	"mete/internal/mesh/memnet"
 	"mete/internal/source/backend"
 	"mete/internal/source/rest"
@@ -18,6 +19,7 @@ import (
 
 // Each dataset of an agent has a transport of its own. Together they should keep no more connections than one of them may.
 func TestDatasetsShareABoundOnConnections(t *testing.T) {
+	defer backend.ShareRequests()()
 	faketime.Test(t, func(t *testing.T) {
 		const datasets, most = 3, 2 * backend.MaxConcurrency
 		network := memnet.New()
@@ -25,36 +27,48 @@ func TestDatasetsShareABoundOnConnections(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		var open atomic.Int64
+		var open, made atomic.Int64
 		server := &http.Server{
-			Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(50 * time.Millisecond) }),
+			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				time.Sleep(50 * time.Millisecond)
+				w.Header().Set("Content-Location", r.URL.Path)
+			}),
 			ConnState: func(_ net.Conn, state http.ConnState) {
 				open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
 			},
 		}
 		go server.Serve(listener)
 		defer server.Close()
+		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
+			made.Add(1)
+			return network.Machine("agent").DialContext(ctx, kind, address)
+		}
 		for range datasets {
-			transport := new(http.Transport)
-			rest.Tune(transport, backend.Options{Dial: network.Machine("agent").DialContext})
-			defer transport.CloseIdleConnections()
-			var reads sync.WaitGroup
-			for range backend.MaxConcurrency {
-				reads.Go(func() {
-					if answer, err := (&http.Client{Transport: transport}).Get("http://vault/"); err != nil {
-						t.Error(err)
-					} else {
-						answer.Body.Close()
-					}
-				})
+			tuned := new(http.Transport)
+			rest.Tune(tuned, backend.Options{Dial: dial})
+			transport := rest.Counted(tuned, backend.Options{})
+			defer rest.CloseIdle(transport)
+			for round := range 2 {
+				var reads sync.WaitGroup
+				for n := range backend.MaxConcurrency {
+					reads.Go(func() {
+						if answer, err := (&http.Client{Transport: transport}).Get(fmt.Sprint("http://vault/", round, "/", n)); err != nil {
+							t.Error(err)
+						} else {
+							io.Copy(io.Discard, answer.Body)
+							answer.Body.Close()
+						}
+					})
+				}
+				reads.Wait()
+				time.Sleep(time.Second)
 			}
-			reads.Wait()
 		}
-		time.Sleep(time.Second)
-		var broken error
 		if open.Load() > most {
-			broken = fmt.Errorf("%d datasets keep %d connections", datasets, open.Load())
+			t.Errorf("%d datasets keep %d connections", datasets, open.Load())
 		}
-		knownbug.Expect(t, "datasets-exhaust-descriptors", broken)
+		if made.Load() > datasets*backend.MaxConcurrency {
+			t.Errorf("%d connections were made, so a dataset at work has lost its own", made.Load())
+		}
 	})
 }

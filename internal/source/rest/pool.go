@@ -78,9 +78,10 @@ func (p *pool) putLane(lane, from *http.Transport) {
 
 func (p *pool) closeIdle() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	closeIdle(append(p.lanes, p.current))
+	all := append(p.lanes, p.current)
 	p.lanes = nil
+	p.mu.Unlock()
+	closeIdle(all)
 }
 
 func closeIdle(transports []*http.Transport) {

@@ -46,6 +46,7 @@ type repeatGuard struct {
 	// writing carries writes, whose answers are all alike, and whose bodies cannot be sent twice. Their callers read back what they wrote.
 	writing *pool
 	quotas  quotas
+	client  client
 	// These have the subjects of requests with no range.
 	asked         subjectSet
 	recurring     subjectSet // each has cost a kept connection by being made again, as a poll is, and goes by single from then on
@@ -53,8 +54,14 @@ type repeatGuard struct {
 	lookalikes    lookalikeHeads
 }
 
-func guardRepeats(t *http.Transport) *repeatGuard {
-	g := &repeatGuard{kept: &pool{current: t.Clone()}, single: t.Clone(), writing: &pool{current: t.Clone()}}
+func guardRepeats(tuned *http.Transport) *repeatGuard {
+	g, t := new(repeatGuard), tuned.Clone()
+	g.client.dial, t.DialContext = t.DialContext, g.client.DialContext
+	g.kept, g.single, g.writing = &pool{current: t.Clone()}, t.Clone(), &pool{current: t.Clone()}
+	g.client.closeIdle = func() {
+		g.kept.closeIdle()
+		g.writing.closeIdle()
+	}
 	g.single.DisableKeepAlives = true
 	g.lookalikes.busy = make(chan struct{}, lookalikeLanes)
 	g.kept.current.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -83,6 +90,7 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 	if resp := g.quotas.refusal(r); resp != nil {
 		return resp, nil
 	}
+	g.client.used.Store(int64(backend.Now()))
 	resp, err := g.send(r)
 	if err == nil {
 		g.quotas.note(r.URL.Host, resp)
@@ -257,7 +265,7 @@ func keptConnOf(conn net.Conn) *keptConn {
 
 func (c *keptConn) drop() {
 	c.dropped.Store(true)
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := socketOf(c.Conn); ok {
 		tcp.SetLinger(0) // which frees the port at once, as there may be thousands of these a second
 	}
 	c.Close()
