@@ -28,11 +28,44 @@ const maxRecord, recordTarget = 1 << 20, 2 << 10
 type coder struct {
 	bytes            []byte
 	reading, damaged bool
+
+	// What is read shares a few allocations, since a log may have millions of facts.
+	texts strings.Builder
+	files []dataset.File
+}
+
+// join returns a string that shares its memory with the record's others.
+func (c *coder) join(start string, rest []byte, end string) string {
+	size := len(start) + len(rest) + len(end)
+	if size == len(start) {
+		return start
+	} else if c.texts.Cap()-c.texts.Len() < size {
+		c.texts.Reset()
+		c.texts.Grow(size + min(len(c.bytes), recordTarget))
+	}
+	c.texts.WriteString(start)
+	c.texts.Write(rest)
+	c.texts.WriteString(end)
+	return c.texts.String()[c.texts.Len()-size:]
+}
+
+// newFile likewise makes room for several at once.
+func (c *coder) newFile() *dataset.File {
+	if len(c.files) == 0 {
+		c.files = make([]dataset.File, min(len(c.bytes)/128+1, 16))
+	}
+	f := &c.files[0]
+	c.files = c.files[1:]
+	return f
 }
 
 func number[T ~int64 | ~uint64 | ~int32 | ~uint32 | ~uint8](c *coder, v *T) {
 	if !c.reading {
 		c.bytes = binary.AppendUvarint(c.bytes, uint64(*v))
+		return
+	}
+	if len(c.bytes) > 0 && c.bytes[0] < 0x80 {
+		*v, c.bytes = T(c.bytes[0]), c.bytes[1:]
 		return
 	}
 	n, size := binary.Uvarint(c.bytes)
@@ -92,18 +125,22 @@ func (c *coder) text(v *string, previous string) {
 	if !c.reading {
 		c.bytes = append(c.bytes, (*v)[shared:]...)
 	} else if c.damaged = c.damaged || shared > uint64(len(previous)); !c.damaged {
-		*v = previous[:shared] + string(c.take(rest))
+		*v = c.join(previous[:shared], c.take(rest), "")
 	}
 }
 
 func (c *coder) file(f, previous *dataset.File) {
 	folder, named := strings.CutSuffix(f.Object, f.Name)
-	sum := f.Checksum.Unpack()
-	raw, _ := hex.DecodeString(sum.Sum)
-	isHex := hex.EncodeToString(raw) == sum.Sum
-	if c.flags(&named, &f.Timed, &f.Dated, &sum.Presumed, &isHex); isHex {
-		sum.Sum = string(raw)
+	sum, isHex := dataset.ChecksumFields{}, true
+	if f.Checksum != (dataset.Checksum{}) {
+		sum = f.Checksum.Unpack()
+		if raw, _ := hex.DecodeString(sum.Sum); hex.EncodeToString(raw) == sum.Sum {
+			sum.Sum = string(raw)
+		} else {
+			isHex = false
+		}
 	}
+	c.flags(&named, &f.Timed, &f.Dated, &sum.Presumed, &isHex)
 	c.text(&f.Name, previous.Name)
 	c.text(&folder, previous.Object)
 	c.text(&f.Version, previous.Version)
@@ -114,11 +151,11 @@ func (c *coder) file(f, previous *dataset.File) {
 	c.difference(&f.ModTime, previous.ModTime)
 	if number(c, &f.Written); !c.reading {
 		return
-	} else if isHex {
+	} else if isHex && sum.Sum != "" {
 		sum.Sum = hex.EncodeToString([]byte(sum.Sum))
 	}
 	if f.Object, f.Checksum = folder, sum.Pack(); named {
-		f.Object += f.Name
+		f.Object = c.join(folder, nil, f.Name)
 	}
 }
 
@@ -156,7 +193,7 @@ func (c *coder) fact(f *Fact, previous Fact) {
 		f.File = previous.File
 	} else if !sameFile {
 		if previous.Off, previous.Len = 0, 0; c.reading {
-			f.File = new(dataset.File)
+			f.File = c.newFile()
 		}
 		c.file(f.File, previous.File)
 	}
@@ -196,13 +233,13 @@ func decodeFacts(list []Fact, record []byte) []Fact {
 	var hasher job.Hasher
 	c.evidence(why)
 	c.hasher(&hasher)
-	return c.facts(list, why, hasher)
+	return c.facts(list, noFact, why, hasher)
 }
 
-// facts appends those that fill the rest of a record.
-func (c *coder) facts(list []Fact, why *Evidence, hasher job.Hasher) []Fact {
+// facts appends those that fill the rest of a record, where the first was coded as its difference from last.
+func (c *coder) facts(list []Fact, last Fact, why *Evidence, hasher job.Hasher) []Fact {
 	had := len(list)
-	for last := noFact; len(c.bytes) > 0 && !c.damaged; last = list[len(list)-1] {
+	for ; len(c.bytes) > 0 && !c.damaged; last = list[len(list)-1] {
 		if len(list) == cap(list) { // append would grow a long list by only a quarter, and leave four times its size as garbage
 			list = slices.Grow(list, len(list)+1)
 		}
@@ -261,9 +298,9 @@ func Encode(dst []byte, list []Fact) []byte {
 
 // Decode undoes Encode.
 func Decode(encoded []byte) (list []Fact) {
-	for c := (coder{bytes: encoded, reading: true}); len(c.bytes) > 0 && !c.damaged; {
+	for c := (&coder{bytes: encoded, reading: true}); len(c.bytes) > 0 && !c.damaged; {
 		var size uint64
-		number(&c, &size)
+		number(c, &size)
 		list = decodeFacts(list, c.take(size))
 	}
 	return list

@@ -80,7 +80,7 @@ func (c *compaction) readInTurn(file int, offset int64, buf []byte) error {
 // run concludes the facts of every file, or with keepBase only of those that have any outside the base.
 func (c *compaction) run(keepBase bool) error {
 	j := c.judge.job
-	base, tail, find := NewIndex(len(j.Files)), NewIndex(len(j.Files)), dataset.NewIndex(j.Files).Finder()
+	base, tail, find := NewIndexOf(j), NewIndexOf(j), dataset.NewIndex(j.Files).Finder()
 	defer base.Close()
 	defer tail.Close()
 	kept, dead, open := 0, 0, false

@@ -178,7 +178,7 @@ func (k *knowledge) indexOf(log factLog) *facts.Index {
 // learn reads the logs of the job and of all its places.
 func (h *importer) learn() error {
 	j := h.job
-	k := &knowledge{own: facts.NewIndex(len(j.Files)), foreign: facts.NewIndex(len(j.Files)), renamed: map[string][]int32{}, stale: bitset.New(len(j.Files))}
+	k := &knowledge{own: facts.NewIndexOf(j), foreign: facts.NewIndexOf(j), renamed: map[string][]int32{}, stale: bitset.New(len(j.Files))}
 	h.known = k
 	own, last := state.At(disk.OS, h.out), ""
 	if h.store != nil {
