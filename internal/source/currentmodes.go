@@ -51,7 +51,7 @@ func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bo
 	if len(sealed) > fewFiles {
 		ctx, cancel := context.WithTimeout(ctx, busyPatience*time.Duration(1+len(sealed)/filesPerPatience))
 		var err error
-		listing, err = s.List(ctx) // the files that it lacks are asked about
+		listing, err = s.List(backend.WithSingleWalk(ctx)) // the files that it lacks are asked about
 		if cancel(); (err == nil || Absent(err)) && len(listing.Files) == 0 && !c.found.Load() {
 			return nil, c.unlessFound()
 		}
