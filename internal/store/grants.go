@@ -64,17 +64,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 	}
 	p.indexLast()
 	// Folders come first. The files follow in order of name, which suits the receipt.
-	err = disk.WalkNames(s.fs, s.files.stage, func(fsys disk.FS, name string, info disk.Info) error {
-		if !info.Type.IsDir() {
-			return nil
-		}
-		have, err := accessOf(fsys, disk.Join(s.files.stage, name), info)
-		if err == nil {
-			_, err = p.add(fsys, noFile, name, info, have)
-		}
-		return err
-	})
-	if err == nil {
+	if err = s.eachFolder(p.addFolder); err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
 			if top, _, placed := s.files.place(file); p.kept[file] || !placed || !regular(f) || top != s.files.stage {
 				return nil
@@ -200,6 +190,22 @@ func (p *accessPlan) indexLast() {
 
 // noFile stands for the number of a folder, which the dataset need not list.
 const noFile = -1
+
+// addFolder plans for a folder, if the stage has it. A receipt says only that it is one, so it is stamped at once.
+func (p *accessPlan) addFolder(fsys disk.FS, name string) error {
+	info, found, err := disk.StatIn(fsys, p.files.stage, name)
+	if !found || !info.Type.IsDir() {
+		return err
+	}
+	have, err := accessOf(fsys, disk.Join(p.files.stage, name), info)
+	if err != nil {
+		return err
+	} else if file, listed := p.files.index.Find(name); listed && name != "" && p.stamping != nil {
+		p.stamping.add(file, name, info, withheld{})
+	}
+	_, err = p.add(fsys, noFile, name, info, have)
+	return err
+}
 
 // addFile plans for one of the dataset's files, and stamps it at once if it needs no change.
 func (p *accessPlan) addFile(fsys disk.FS, file int) error {

@@ -58,7 +58,7 @@ func (at site) writeRest(s *store.Store, j *job) {
 	}
 }
 
-func TestAnUnchangedFileIsLookedAtOnlySixTimesAfterItsImport(t *testing.T) {
+func TestAnUnchangedFileIsLookedAtOnlyFiveTimesAfterItsImport(t *testing.T) {
 	t.Parallel()
 	at, mem := inMemory(t)
 	counter := &lookCounter{FS: mem}
@@ -69,7 +69,7 @@ func TestAnUnchangedFileIsLookedAtOnlySixTimesAfterItsImport(t *testing.T) {
 	s, _ = at.reopen(j, h)
 	at.writeRest(s, j)
 	must(t, s.PublishAsItIs())
-	equal(t, "looks by two walks of names, and for its size, its access, the sweep and its new change time", counter.looks, 6)
+	equal(t, "looks by a walk of names, and for its size, its access, the sweep and its new change time", counter.looks, 5)
 	equal(t, "shown", at.shows(j), true)
 	equal(t, "files in doubt", at.reclaim(), 0)
 }

@@ -12,8 +12,9 @@ import (
 // A survey finds out where each of the dataset's files is, in one parallel walk of the stage and a look at the output.
 type survey struct {
 	*files
-	sizes []int64  // of each file where it is now, or -1 if it is missing
-	marks []uint64 // of each staged file that has other names; see markOf
+	sizes   []int64  // of each file where it is now, or -1 if it is missing
+	marks   []uint64 // of each staged file that has other names; see markOf
+	folders []bool   // by file: the stage lists a folder under its name
 
 	met      sorted.Set // the folders that the stage lists, and those that have been looked up since
 	spelling spellingCount
@@ -29,7 +30,7 @@ func (t *files) survey() (*survey, error) {
 	t.moving.Lock()
 	defer t.moving.Unlock()
 	t.misfitting.Store(false)
-	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), marks: make([]uint64, len(t.each)), met: sorted.NewSet()}
+	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), marks: make([]uint64, len(t.each)), folders: make([]bool, len(t.each)), met: sorted.NewSet()}
 	if err := disk.WalkAll(t.fs, t.stage, s.meet); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,9 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 	}
 	switch {
 	case info.Type.IsDir():
-		s.met.Add(name)
+		if s.met.Add(name); listed {
+			s.folders[file] = true
+		}
 		return s.letWrite(path, info)
 	case info.Type != 0 && ours:
 		return fsys.Remove(path)
@@ -83,7 +86,7 @@ func (s *survey) locate(fsys disk.FS, file int) error {
 		}
 		return info, found, err
 	}
-	if s.sizes[file] < 0 && (f.Seal || s.met.Len() > 0) {
+	if s.sizes[file] < 0 && !s.folders[file] && (f.Seal || s.met.Len() > 0) {
 		_, found, err := lookUp(s.stagedName(file), "")
 		if err == nil && !f.Seal {
 			err = s.checkUnlisted(fsys, f.Name, found)
