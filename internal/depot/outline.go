@@ -48,6 +48,24 @@ func (r *Outline) MayList(wanted func(dataset.File) bool) bool {
 	return r.mayHavePage(func(p *decodedPage) bool { return slices.ContainsFunc(p.files, wanted) })
 }
 
+// EachRun calls visit with runs of neighbouring files, from several goroutines. It leaves out any that are damaged.
+func (r *Outline) EachRun(visit func([]dataset.File)) {
+	_ = r.eachPage(func(p *decodedPage) { visit(p.files) })
+}
+
+// DiffersFrom reports true only if some file of the job has another name, size or version than the one at its place in a list, or if the record is damaged.
+// It stops at the first such file, and leaves out the seal.
+func (r *Outline) DiffersFrom(files []dataset.File) bool {
+	return r.mayHavePage(func(p *decodedPage) bool {
+		for n, was := range p.files {
+			if at := p.first + n; !was.Seal && (at >= len(files) || was.Name != files[at].Name || was.Size != files[at].Size || was.Version != files[at].Version) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // Names returns those of the wanted files, in no order. It calls wanted from several goroutines.
 func (r *Outline) Names(wanted func(dataset.File) bool) (names []string, err error) {
 	var mu sync.Mutex

@@ -99,7 +99,7 @@ type decodedPage struct {
 
 // eachPage calls visit for each page, from several goroutines, until it sets a page's err.
 func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
-	for p := range background.Ahead(len(e), func(n int, p decodedPage) decodedPage {
+	decode := func(n int, p decodedPage) decodedPage {
 		page := bytes.NewReader(e[n])
 		_, _ = binary.ReadUvarint(page) // the count, which the first page has given
 		p.first, p.files = n*filesPerPage, p.files[:0]
@@ -113,7 +113,13 @@ func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
 			visit(&p)
 		}
 		return p
-	}) {
+	}
+	if len(e) == 0 {
+		return nil
+	} else if first := decode(0, decodedPage{}); first.err != nil { // most searches end there
+		return first.err
+	}
+	for p := range background.Ahead(len(e)-1, func(n int, p decodedPage) decodedPage { return decode(n+1, p) }) {
 		if p.err != nil {
 			return p.err
 		}

@@ -15,6 +15,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/facts"
+	"mete/internal/intact"
 	"mete/internal/store"
 )
 
@@ -89,7 +90,7 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 		return !h.known.judge.Related(file, f) || superseded(f) || overtaken(f) || h.known.stale.Has(file) && !h.known.judge.Same(file, f)
 	}
 	foreign, own = slices.DeleteFunc(foreign, unrelated), slices.DeleteFunc(own, unrelated)
-	all = slices.Concat(foreign, own)
+	all = append(append(all[:0], foreign...), own...)
 	age := func(f facts.Fact) int64 { // what is known under a former name is older than all the rest
 		if f.File.Name != b.is.Name {
 			return f.Why.At - math.MaxInt64
@@ -184,6 +185,28 @@ func (b *fileImport) needsSum(v facts.Verdict) bool {
 	})
 }
 
+// newestCandidate returns the file of the newest place, if that is on record as the very file and has no checksum to pass.
+// Unless it turns out to be wanting, no other place need be looked at.
+func (b *fileImport) newestCandidate(fsys disk.FS) *candidate {
+	if len(b.places) == 0 || !b.places[0].record().listed.Has(b.file) || b.untriedSum().File != nil {
+		return nil
+	}
+	c, linked := &candidate{place: b.places[0], name: b.is.Name}, false
+	if b.follows(c.place) && !intact.Needs(b.job, b.file) {
+		c.info, linked = b.store.LinkedInTwin(b.file)
+	}
+	if !linked {
+		var there bool
+		if c.info, there, _ = disk.StatIn(fsys, c.root, c.name); !there || !store.OwnToRead(c.info) {
+			return nil
+		}
+	}
+	if c.info.Type != 0 || !b.isListed(c) {
+		return nil
+	}
+	return c
+}
+
 // findCandidates looks in each place, under each name that the file has had.
 func (b *fileImport) findCandidates(ctx context.Context, fsys disk.FS) error {
 	if b.candidates != nil {
@@ -236,7 +259,8 @@ func (b *fileImport) addCandidate(fsys disk.FS, p *place, name string) (err erro
 
 // isListed reports whether a candidate is published, and its record says that it is the very file.
 func (b *fileImport) isListed(c *candidate) bool {
-	return c.listed.Has(b.file) && c.name == cmp.Or(c.moved[b.file], b.is.Name) && c.info.Size == b.is.Size
+	r := c.record()
+	return r.listed.Has(b.file) && c.name == cmp.Or(r.moved[b.file], b.is.Name) && c.info.Size == b.is.Size
 }
 
 // trySums holds each candidate that may be whole to the job's checksum, or else to one that an unfinished job was waiting for.
@@ -282,6 +306,9 @@ func (b *fileImport) trySums(ctx context.Context) error {
 
 // untriedSum returns what a match would show, for the checksum that is worth a pass over a whole candidate. It has no File if there is none.
 func (b *fileImport) untriedSum() (summed facts.Fact) {
+	if len(b.job.SealPages) > 0 {
+		return summed
+	}
 	var covered facts.Runs
 	for _, f := range b.facts {
 		covered.Add(f.Off, f.End())
@@ -292,7 +319,7 @@ func (b *fileImport) untriedSum() (summed facts.Fact) {
 		}
 	}
 	switch {
-	case !covered.Cover(0, b.is.Size) || len(b.job.SealPages) > 0:
+	case !covered.Cover(0, b.is.Size):
 		return facts.Fact{}
 	case b.needsSum(facts.Verdict{}):
 		return facts.Fact{File: facts.Key(*b.is), Why: b.evidence(facts.Summed)}

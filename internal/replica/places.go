@@ -26,7 +26,12 @@ type place struct {
 	linkable bool
 	intact   func() intact.Record
 	loose    map[string][]depot.Loose // by name
-	// listed has the files whose very bytes a published copy's record says that it has. moved has the names of those that it calls otherwise.
+	record   func() *placeRecord      // which is read when it is first needed, as the newest copy mostly has all that a job wants
+}
+
+// A placeRecord is what a published copy's record says of a job's files.
+type placeRecord struct {
+	// listed has the files whose very bytes the copy has. moved has the names of those that it calls otherwise.
 	listed, otherMode bitset.Set
 	moved             map[int]string
 	alike             bitset.Set // see depot.Legacy
@@ -63,12 +68,12 @@ func finishedCopies(out string, places []*place, finished bool) (folders []strin
 	return folders
 }
 
-// alikeFiles returns depot.Legacy.Alike, for the places that have been surveyed.
-func alikeFiles(places []*place) map[string]bitset.Set {
+// alikeFiles returns depot.Legacy.Alike, for the places that have been surveyed. Only a job whose roots can collide needs it.
+func alikeFiles(j *job.Job, places []*place) map[string]bitset.Set {
 	alike := map[string]bitset.Set{}
 	for _, p := range places {
-		if _, seen := alike[p.root]; p.alike != nil && !seen {
-			alike[p.root] = p.alike
+		if _, seen := alike[p.root]; j.Rule == job.Crash && p.record != nil && p.record().alike != nil && !seen {
+			alike[p.root] = p.record().alike
 		}
 	}
 	return alike
@@ -387,27 +392,41 @@ func (h *importer) noteStale(earlier *job.Job, names dataset.Index) {
 	}
 }
 
-// survey reads what a place's record says lies there.
+// survey finds what lies at a place.
 func (h *importer) survey(p *place, names dataset.Index) error {
-	j := h.job
-	p.listed, p.otherMode, p.moved, p.loose = bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]string{}, map[string][]depot.Loose{}
-	if !p.Published() {
-		r, err := p.open()
-		if r == nil {
-			return err
+	p.record, p.loose = sync.OnceValue(func() *placeRecord { return h.readRecord(p, names) }), map[string][]depot.Loose{}
+	if p.Published() {
+		if h.follows(p) {
+			p.record() // for listLast
 		}
-		h.noteStale(r.Job, names)
-		loose, err := depot.LooseBytes(r.Job, r.out)
-		for file, runs := range loose {
-			if f := r.Job.Files[file]; !f.Seal {
-				p.loose[f.Name] = runs
-			}
-		}
+		return nil
+	}
+	r, err := p.open()
+	if r == nil {
 		return err
 	}
-	outline, err := depot.ReadOutline(p.out)
+	h.noteStale(r.Job, names)
+	loose, err := depot.LooseBytes(r.Job, r.out)
+	for file, runs := range loose {
+		if f := r.Job.Files[file]; !f.Seal {
+			p.loose[f.Name] = runs
+		}
+	}
+	return err
+}
+
+// follows reports whether a place is the copy that the job's own is to follow.
+func (h *importer) follows(p *place) bool { return h.store != nil && p.root == h.store.LastCopy() }
+
+func (h *importer) readRecord(at *place, names dataset.Index) *placeRecord {
+	j, isLast := h.job, h.follows(at)
+	p := &placeRecord{listed: bitset.New(len(j.Files)), otherMode: bitset.New(len(j.Files)), moved: map[int]string{}}
+	if !at.Published() {
+		return p
+	}
+	outline, err := depot.ReadOutline(at.out)
 	if err != nil { // its files are read, then
-		return nil
+		return p
 	}
 	var mu sync.Mutex
 	p.alike = bitset.New(len(j.Files))
@@ -415,8 +434,6 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 		is := &j.Files[file]
 		renamed := j.Rule == job.Seal && was.Name != is.Name && was.Size == is.Size && was.Version == is.Version // a guess, which the seal will judge
 		if renamed || was.Name == is.Name && was.Same(*is) || facts.Proves(is.Checksum) && was.Checksum == is.Checksum {
-			mu.Lock()
-			defer mu.Unlock()
 			if was.Name != is.Name && !p.listed.Has(file) {
 				p.moved[file] = string([]byte(was.Name))
 			} else if was.Name == is.Name {
@@ -425,22 +442,25 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 			}
 			p.listed.Add(file)
 		}
+		if was.Mode != is.Mode {
+			p.otherMode.Add(file)
+		}
 	}
-	outline.MayList(func(was dataset.File) bool {
-		files := h.known.renamed[was.Name]
-		if file, ok := names.Find(was.Name); ok {
-			if files = append(slices.Clip(files), int32(file)); h.store != nil && p.root == h.store.LastCopy() {
-				h.listLast(file, was)
+	outline.EachRun(func(run []dataset.File) {
+		find := names.Finder()
+		mu.Lock()
+		defer mu.Unlock()
+		for n := range run {
+			was := &run[n]
+			for _, file := range h.known.renamed[was.Name] {
+				list(int(file), was)
+			}
+			if file, ok := find(was.Name); ok {
+				if list(file, was); isLast {
+					h.listLast(file, *was)
+				}
 			}
 		}
-		for _, file := range files {
-			if list(int(file), &was); was.Mode != j.Files[file].Mode {
-				mu.Lock()
-				p.otherMode.Add(int(file))
-				mu.Unlock()
-			}
-		}
-		return false
 	})
-	return nil
+	return p
 }

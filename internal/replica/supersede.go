@@ -116,7 +116,7 @@ func (h *importer) hasAllOf(base *Replica) bool {
 		}
 		// A file that is not settled is on no record unless its whole pack has come.
 		piece, _ := h.job.Layout.FilePieces(file)
-		if !h.held[piece] && !h.members.of(file).settled && !slices.ContainsFunc(h.places, func(p *place) bool { return p.Published() && p.listed.Has(file) }) {
+		if !h.held[piece] && !h.members.of(file).settled && !slices.ContainsFunc(h.places, func(p *place) bool { return p.Published() && p.record().listed.Has(file) }) {
 			return false
 		}
 	}

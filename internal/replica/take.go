@@ -31,17 +31,21 @@ func (h *importer) importFile(ctx context.Context, fsys disk.FS, file int) error
 		return err
 	}
 	defer b.close()
-	if err := b.findCandidates(ctx, fsys); err != nil || len(b.candidates) == 0 {
+	t := &taking{fileImport: b, fsys: fsys}
+	if whole, err := t.takeNewest(); whole || err != nil {
+		return err
+	} else if err := b.findCandidates(ctx, fsys); err != nil || len(b.candidates) == 0 {
 		return err
 	}
-	t := &taking{fileImport: b, fsys: fsys}
 	if b.begun[file] {
 		own, _, _ := present(b.store.Path(file))
 		b.target = own.ID
 	}
 	t.preferUntouched()
-	if err := t.takeUnread(); err != nil {
-		return err
+	if c := t.candidates[0]; t.mayTakeUnread(c) {
+		if err := t.takeUnread(c, t.unreadExtents()); err != nil {
+			return err
+		}
 	}
 	// The first candidate that has anything becomes the job's file, so spans take turns until there is one.
 	group, ctx := errgroup.WithContext(ctx)
@@ -82,27 +86,62 @@ func (t *taking) preferUntouched() {
 	}
 }
 
-// takeUnread takes the extents of a published file whose roots the facts have. It reads nothing, since a node checks each piece on record before it uses it.
-func (t *taking) takeUnread() error {
-	c := t.candidates[0]
-	if t.begun[t.file] || !t.isListed(c) || c.wary || c.spoilt || c.failed != nil {
-		return nil
-	} else if t.job.Layout.Packed(t.file) && len(t.candidates) > 1 && t.seemsTouched(c) {
-		return nil // it is read now, while another copy can still make up for any damage
+// takeNewest takes the whole file unread from the newest place, or else nothing. Most files of a later sync are such, and cost one look.
+func (t *taking) takeNewest() (whole bool, err error) {
+	if t.begun[t.file] {
+		return false, nil
 	}
-	proven := 0
+	c := t.newestCandidate(t.fsys)
+	if c == nil || t.seemsTouched(c) {
+		return false, nil
+	}
+	extents := t.unreadExtents()
+	if len(extents) < t.end-t.first {
+		return false, nil
+	} else if err := t.takeUnread(c, extents); err != nil {
+		return false, err
+	}
+	t.keepIntact()
+	return true, nil
+}
+
+// mayTakeUnread reports whether the first of all candidates is a published file with nothing against it.
+func (t *taking) mayTakeUnread(c *candidate) bool {
+	if t.begun[t.file] || !t.isListed(c) || c.wary || c.spoilt || c.failed != nil {
+		return false
+	}
+	return !t.job.Layout.Packed(t.file) || len(t.candidates) == 1 || !t.seemsTouched(c) // or else it is read now, while another copy can still make up for any damage
+}
+
+// An unreadExtent is one whose root the facts have, in a way that the job may record.
+type unreadExtent struct {
+	piece   int
+	root    dataset.Hash
+	verdict facts.Verdict
+	proven  bool
+}
+
+func (t *taking) unreadExtents() (extents []unreadExtent) {
 	for piece := t.first; piece < t.end; piece++ {
 		roots := t.rootFacts(t.job.Layout.Extent(t.file, piece))
 		if t.has(t.file, piece) || len(roots) == 0 || slices.ContainsFunc(roots, func(f facts.Fact) bool { return f.Hash != roots[0].Hash }) {
 			continue
 		}
 		v := t.judge(roots, nil)
-		if sealJudges := t.job.Rule == job.Seal && v.Standing == facts.Provisional; v.Standing != facts.Settled && !sealJudges || v.Doubted || t.needsSum(v) {
-			continue
-		} else if err := t.adopt(c); err != nil {
-			return err
+		if sealJudges := t.job.Rule == job.Seal && v.Standing == facts.Provisional; (v.Standing == facts.Settled || sealJudges) && !v.Doubted && !t.needsSum(v) {
+			extents = append(extents, unreadExtent{piece, roots[0].Hash, v, t.proves(roots, v)})
 		}
-		if t.arrive(piece, roots[0].Hash, v); t.proves(roots, v) {
+	}
+	return extents
+}
+
+// takeUnread takes some extents of a published file. It reads nothing, since a node checks each piece on record before it uses it.
+func (t *taking) takeUnread(c *candidate, extents []unreadExtent) error {
+	proven := 0
+	for _, e := range extents {
+		if err := t.adopt(c); err != nil {
+			return err
+		} else if t.arrive(e.piece, e.root, e.verdict); e.proven {
 			proven++
 		}
 	}
@@ -141,8 +180,9 @@ func (t *taking) adopt(c *candidate) error {
 	} else if t.begun[t.file] = true; c.loose != nil || c.info.Size != t.is.Size {
 		return nil
 	}
+	link := c.linkable && c.Published() && !c.record().otherMode.Has(t.file) // two names of one file have one mode
 	t.mu.Lock()
-	link := t.taken.add(c.info.ID) && c.linkable && c.Published() && !c.otherMode.Has(t.file) // two names of one file have one mode
+	link = t.taken.add(c.info.ID) && link
 	t.mu.Unlock()
 	staged, _, err := t.store.AdoptIn(t.fsys, t.file, c.path(), c.info, link)
 	t.adopted, t.staged = c, staged

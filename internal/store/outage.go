@@ -33,11 +33,14 @@ func OpenSaved(out, name string) (*SavedFile, error) {
 // OpenSavedLater is OpenSaved for a file that has this info, and may well not be read at all.
 // If it is this user's own to read, it is opened only by the first read.
 func OpenSavedLater(out, name string, info disk.Info) (*SavedFile, error) {
-	if info.Owner != user || info.Perm&disk.OwnerRead == 0 {
+	if !OwnToRead(info) {
 		return OpenSaved(out, name)
 	}
 	return &SavedFile{Brief: &lazyFile{name: name}, fs: disk.OS, name: name, out: out}, nil
 }
+
+// OwnToRead reports whether a file is this user's, who may read it.
+func OwnToRead(info disk.Info) bool { return info.Owner == user && info.Perm&disk.OwnerRead != 0 }
 
 var user = os.Geteuid()
 

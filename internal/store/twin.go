@@ -253,6 +253,7 @@ func (s *Store) TakeTwin() error {
 		return nil // the job does without
 	}
 	t.relisted(filepath.Dir(twin)) // or else a power cut could give it back its name, with the job's writes
+	t.twinLinks = make([]uint64, len(t.each))
 	err = eachEntry(s.fs, last.entries, func(fsys disk.FS, name string, e entry) error {
 		file, listed := t.index.Find(name)
 		if e.Type == 0 && listed && regular(s.layout.Files[file]) && s.layout.Files[file].Size > 0 {
@@ -260,6 +261,9 @@ func (s *Store) TakeTwin() error {
 				return err
 			} else if info.Type == 0 {
 				t.each[file].staged, t.each[file].origin = true, fromTwin
+				if f := &s.layout.Files[file]; e.describes(info) && info.Links > 1 && info.Size == f.Size && hasTime(info, *f) && OwnToRead(info) {
+					t.twinLinks[file] = info.ID
+				}
 				return nil
 			}
 		} else if e.Type.IsDir() && (name == "" || t.index.HasBelow(name)) {
@@ -281,6 +285,16 @@ func (s *Store) TakeTwin() error {
 	return disk.Explain(err)
 }
 
+// LinkedInTwin reports whether TakeTwin has found the twin's file to be the very inode that was published in the last copy, with the size and
+// the time that the job wants. That look stands for one at the last copy's file, of which the result has only what the job's own list says.
+func (s *Store) LinkedInTwin(file int) (disk.Info, bool) {
+	if s.files.twinLinks == nil || s.files.twinLinks[file] == 0 {
+		return disk.Info{}, false
+	}
+	f := &s.layout.Files[file]
+	return disk.Info{ID: s.files.twinLinks[file], Size: f.Size, Modified: f.ModTime, Links: 2}, true
+}
+
 // mirrors reports whether a twin's file is one that stands so now, or a copy of that. A repair makes a new inode, and the twin may have copied the damage.
 func mirrors(twin, original disk.Info) bool {
 	return twin.Type == 0 && original.Type == 0 && twin.Size == original.Size && twin.Modified == original.Modified &&
@@ -289,10 +303,13 @@ func mirrors(twin, original disk.Info) bool {
 
 // twinOf returns how a staged file stands, if it is the twin's copy of another, or its link to that. The caller holds opening and moving.
 func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
-	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), t.layout.Files[file].Name) {
+	name := t.layout.Files[file].Name
+	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), name) {
 		return staged, false
+	} else if t.twinLinks != nil && t.twinLinks[file] == original.ID {
+		return original, true
 	}
-	staged, _ = fsys.Stat(t.stagedName(file))
+	staged, _, _ = disk.StatIn(fsys, t.stage, name)
 	return staged, mirrors(staged, original)
 }
 
@@ -331,6 +348,7 @@ func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err
 // ReleaseTwin removes the twin's files that have been neither adopted nor begun. A large one stays, since its blocks are as good as new ones.
 func (s *Store) ReleaseTwin() error {
 	t := s.files
+	t.twinLinks = nil
 	return disk.Each(s.fs, len(t.each), func(fsys disk.FS, file int) error {
 		if t.each[file].origin != fromTwin {
 			return nil
