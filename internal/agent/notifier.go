@@ -85,7 +85,7 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 
 // tell notifies so many members and as many followers, and does not wait.
 func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
-	if caller, tags := n.caller, n.tags.Load(); caller != nil {
+	if caller, tags := n.caller, n.tags.Load(); caller != nil && count > 0 {
 		n.calls.Go(func() { caller.Spread(ctx, count, tags, flags) })
 		followers, _ := n.host.Followers(count)
 		for _, address := range followers {

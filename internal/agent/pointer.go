@@ -62,6 +62,44 @@ func (n namedRelease) same(o namedRelease) bool {
 type pointers struct {
 	order     resolve.PointerOrder
 	servedOld atomic.Pointer[string] // the warning, while the vault serves an older pointer
+	// moved is what a check has just found, until the look that it brings on takes it, or the main loop waits.
+	moved *checkedPointer
+}
+
+// A checkedPointer was read after so many requests for a look; see freshness.
+type checkedPointer struct {
+	*repo.Pointer
+	asked int64
+}
+
+// answersNext returns the number of the last request for a look that the next look will answer.
+func (a *agent) answersNext() int64 {
+	if moved := a.pointers.moved; moved != nil {
+		return moved.asked
+	}
+	return a.freshness.asked.Load()
+}
+
+// doubtPointer comes before a check that somebody has asked for, and that so must not rest on a time and a size.
+func (a *agent) doubtPointer() {
+	if r, _, ok := repo.Of(a.source); ok {
+		r.Doubt()
+	}
+}
+
+// vouchByPointer answers the requests for a look by one check of the pointer, if a look could find nothing else. It reports whether it has.
+func (a *agent) vouchByPointer(ctx context.Context) bool {
+	f := &a.freshness
+	asked := f.asked.Load()
+	if _, _, ok := repo.Of(a.source); !ok || !a.due.IsZero() || a.complaint != "" || a.seen == nil || !a.seen.same(a.syncing) ||
+		a.terms.Manifests.Checksums != "" || f.answered.Load() < f.needed.Load() || a.filesChanged(ctx) {
+		return false
+	}
+	if a.doubtPointer(); a.noticed(ctx, func() (bool, error) { return a.watcher.CheckSigns(ctx) }) || a.unanswered || f.answered.Load() < f.needed.Load() {
+		return false
+	}
+	f.answered.Store(asked)
+	return true
 }
 
 func (p *pointers) oldWarning() string { return *cmp.Or(p.servedOld.Load(), new("")) }
@@ -81,8 +119,6 @@ func (a *agent) keepingOrder(r repo.Reader, name string) repo.Reader {
 			return p, nil
 		} else if err != nil {
 			return nil, err
-		} else if err := known.order.Note(); err != nil { // a full disk must not keep a sync from making room
-			a.Log.Warn(err.Error())
 		}
 		known.servedOld.Store(nil)
 		return p, nil
@@ -91,14 +127,20 @@ func (a *agent) keepingOrder(r repo.Reader, name string) repo.Reader {
 }
 
 // A pointerSign lets a watcher check the pointer, as the page manifestSign.
-type pointerSign struct{ repo.Reader }
+type pointerSign struct {
+	repo.Reader
+	agent *agent
+}
 
-func (s pointerSign) Peek(ctx context.Context, _ source.Page) (dataset.Hash, error) {
+func (s pointerSign) Peek(ctx context.Context, last source.Page) (dataset.Hash, error) {
+	asked := s.agent.freshness.asked.Load()
 	p, err := s.Pointer(ctx)
 	if source.Fatal(err) { // it counts as absent, and the look says why
 		return dataset.Hash{}, nil
 	} else if err != nil {
 		return dataset.Hash{}, err
+	} else if signOf(p) != last.Sum {
+		s.agent.pointers.moved = &checkedPointer{p, asked}
 	}
 	return signOf(p), nil
 }
@@ -111,11 +153,21 @@ func signOf(p *repo.Pointer) dataset.Hash {
 	return sha256.Sum256(sign)
 }
 
+// currentPointer reads the pointer for a look, unless a check has done so this moment.
+func (a *agent) currentPointer(ctx context.Context, r repo.Reader) (*repo.Pointer, error) {
+	if moved := a.pointers.moved; moved != nil {
+		a.pointers.moved = nil
+		return moved.Pointer, nil
+	}
+	r.Doubt()
+	return r.Pointer(ctx)
+}
+
 // listRelease is list for a repository. It reads the pointer, and the seal of the release that is due.
 func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, name string) error {
 	r, sign := a.keepingOrder(r, name), manifestSign
 	err := source.Retry(ctx, a.retrying, func() error {
-		p, err := r.Pointer(ctx)
+		p, err := a.currentPointer(ctx, r)
 		if err != nil {
 			return err
 		} else if sign.Sum = signOf(p); name == repo.Current && p.Named() != nil {
@@ -125,7 +177,12 @@ func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, 
 		}
 		return err
 	})
-	a.setWatcher(watch.New(pointerSign{r}, a.pace(), []source.Page{sign}, nil, time.Now()))
+	defer background(ctx, func(context.Context) { // beside the reads of the seal, and before anything follows the pointer
+		if err := a.pointers.order.Note(); err != nil { // a full disk must not keep a sync from making room
+			a.Log.Warn(err.Error())
+		}
+	})()
+	a.setWatcher(watch.New(pointerSign{r, a}, a.pace(), []source.Page{sign}, nil, time.Now()))
 	if err != nil {
 		return err
 	} else if err := a.versions.checkName(s.named.Release); err != nil {

@@ -101,6 +101,7 @@ func (a *agent) rest(ctx context.Context) {
 	}
 	vouched, stopAsking := a.keepAsking(ctx)
 	defer stopAsking()
+	a.pointers.moved = nil // a look that failed may have left it
 	for load := nextLoad(); ; {
 		var look, check <-chan time.Time
 		if !a.due.IsZero() {
@@ -113,6 +114,7 @@ func (a *agent) rest(ctx context.Context) {
 			check = time.After(time.Until(a.watcher.Due()))
 		}
 		seal := cmp.Or(a.sealCheck, new(sealCheck))
+		a.pointers.moved = nil
 		select {
 		case <-ctx.Done():
 			return
@@ -133,7 +135,9 @@ func (a *agent) rest(ctx context.Context) {
 		case <-vouched:
 			a.lookBy(time.Now())
 		case <-a.freshness.wanted:
-			a.lookBy(time.Now())
+			if !a.vouchByPointer(ctx) {
+				a.lookBy(time.Now())
+			}
 		case <-a.stale:
 			a.raise(&a.pageAlarm)
 		case <-load:
@@ -142,7 +146,9 @@ func (a *agent) rest(ctx context.Context) {
 				return
 			}
 		case <-check:
-			a.noticed(ctx, func() (bool, error) { return a.watcher.Check(ctx, time.Now()) })
+			if a.noticed(ctx, func() (bool, error) { return a.watcher.Check(ctx, time.Now()) }) && !a.due.After(time.Now()) { // or else mirrors may disagree
+				a.notifier.tell(ctx, a.pace().FirstCalls()-nudge.Fanout, 0)
+			}
 		case <-localSeal:
 			a.noticed(ctx, func() (bool, error) {
 				return a.watcher.CheckPage(ctx, slices.IndexFunc(a.watcher.Signs(), isManifestSign))
@@ -265,15 +271,24 @@ func (a *agent) heed(ctx context.Context, h hint) {
 		}
 	case h.page != nudge.None && h.tags == a.notifier.tags.Load() && (idle || h.page < len(a.watcher.Signs())):
 		a.ordered = ordered
-		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
+		if a.doubtPointer(); !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false
 			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() || a.terms.Manifests.Release != nil { // a file may reach that peer first, and its check is free
-				a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
+				a.distrust[h.from] = time.Now().Add(a.distrustOf(h))
 			}
 		} else if ordered { // an order vouches for the vault as it is now, and not for what a later look may find
 			a.lookBy(time.Now())
 		}
 	}
+}
+
+// distrustOf returns how long the sender of a false hint goes unheard. All followers count as one sender, so
+// an honest one that is only behind must not silence the rest for as long as a whole roster of liars would earn.
+func (a *agent) distrustOf(h hint) time.Duration {
+	if h.from == "" {
+		return watch.Pace{Every: a.Every, Peers: 1}.Distrust()
+	}
+	return a.pace().Distrust()
 }
 
 func (a *agent) pace() watch.Pace { return watch.Pace{Every: a.Every, Peers: a.roster.Members()} }

@@ -5,9 +5,11 @@
 // sends a short tag for each page of its listing, and the callee finds the first that
 // differs from its own. That is all that it learns: it must ask the vault for itself.
 //
-//	caller: flags (1 byte), number of tags (4), hash of the tags (8)
-//	callee: 1 byte, which says whether it wants the tags
-//	caller: the tags (8 each)
+//	caller: flags (1 byte), number of tags (4), hash of the tags (8), the first 4 tags (8 each, or zeros)
+//	callee: 1 byte, which says whether it wants the other tags
+//	caller: the other tags (8 each)
+//
+// The signs come first among the pages, so news of a pointer, a seal or a marker takes no round trip.
 package nudge
 
 import (
@@ -32,9 +34,10 @@ import (
 const (
 	// Fanout is how many peers are told of a change. Each tells as many, so with three in
 	// eight silent about one agent in 2,000 is missed, and left to the calls of idle ones.
-	Fanout  = 12
-	tagSize = 8
-	timeout = 10 * time.Second
+	Fanout   = 12
+	tagSize  = 8
+	headTags = 4
+	timeout  = 10 * time.Second
 )
 
 // Flags say why the caller calls. The receiver cannot verify them.
@@ -74,6 +77,7 @@ type head struct {
 	Flags Flags
 	Count uint32
 	All   [tagSize]byte
+	First [headTags * tagSize]byte
 }
 
 // Receive reads a notification, and returns the index of the first page whose tag differs from mine.
@@ -85,32 +89,42 @@ func Receive(conn io.ReadWriter, mine *Tags, takes func(Flags) bool) (page int, 
 	} else if takes != nil && !takes(h.Flags) {
 		return None, 0, nil
 	}
-	wanted := h.All != mine.all
-	if err := binary.Write(conn, binary.BigEndian, wanted); err != nil || !wanted {
+	common := int(min(int64(h.Count), int64(len(mine.each)/tagSize)))
+	page, _ = mine.firstOther(bytes.NewReader(h.First[:]), 0, min(common, headTags)) // which cannot fail
+	wanted := page == None && h.All != mine.all && common > headTags
+	if err := binary.Write(conn, binary.BigEndian, wanted); err != nil {
 		return None, h.Flags, err
+	} else if wanted {
+		page, err = mine.firstOther(bufio.NewReader(conn), headTags, common)
 	}
-	in, tag := bufio.NewReader(conn), make([]byte, tagSize)
-	for page := range int(min(int64(h.Count), int64(len(mine.each)/tagSize))) {
+	return page, h.Flags, err
+}
+
+// firstOther reads the tags of some pages, and returns the first page whose tag is not t's.
+func (t *Tags) firstOther(in io.Reader, from, to int) (page int, err error) {
+	tag := make([]byte, tagSize)
+	for page := from; page < to; page++ {
 		if _, err := io.ReadFull(in, tag); err != nil {
-			return None, 0, err
-		}
-		if !bytes.Equal(tag, mine.each[page*tagSize:][:tagSize]) {
-			return page, h.Flags, nil
+			return None, err
+		} else if !bytes.Equal(tag, t.each[page*tagSize:][:tagSize]) {
+			return page, nil
 		}
 	}
-	return None, h.Flags, nil
+	return None, nil
 }
 
 // Send is the caller's side of Receive.
 func Send(conn io.ReadWriter, mine *Tags, flags Flags) error {
-	if err := binary.Write(conn, binary.BigEndian, head{flags, uint32(len(mine.each) / tagSize), mine.all}); err != nil {
+	h := head{Flags: flags, Count: uint32(len(mine.each) / tagSize), All: mine.all}
+	sent := copy(h.First[:], mine.each)
+	if err := binary.Write(conn, binary.BigEndian, h); err != nil {
 		return err
 	}
 	var wanted bool
 	if err := binary.Read(conn, binary.BigEndian, &wanted); err != nil || !wanted {
 		return err
 	}
-	conn.Write(mine.each) // the callee hangs up at the first difference
+	conn.Write(mine.each[sent:]) // the callee hangs up at the first difference
 	return nil
 }
 

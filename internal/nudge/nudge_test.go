@@ -18,10 +18,12 @@ func tagsOf(names string) *Tags {
 }
 
 func TestTheCalleeLearnsTheFirstDifference(t *testing.T) {
-	for theirs, want := range map[string]int{"abcd": None, "ab": None, "abcde": None, "": None, "xbcd": 0, "abxy": 2, "abcx": 3} {
+	for theirs, want := range map[string]int{
+		"abcdefg": None, "ab": None, "abcde": None, "abcdefgh": None, "": None, "xbcd": 0, "abxy": 2, "abcx": 3, "abcdx": 4, "abcdefxh": 6,
+	} {
 		caller, callee := net.Pipe()
 		go Send(caller, tagsOf(theirs), Started)
-		if page, flags, err := Receive(callee, tagsOf("abcd"), nil); page != want || flags != Started || err != nil {
+		if page, flags, err := Receive(callee, tagsOf("abcdefg"), nil); page != want || flags != Started || err != nil {
 			t.Errorf("%q: page %d, flags %d, %v", theirs, page, flags, err)
 		}
 		callee.Close()
@@ -29,13 +31,13 @@ func TestTheCalleeLearnsTheFirstDifference(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte("\x00\xff\xff\xff\xff12345678abcdefgh"))
+	f.Add([]byte("\x00\xff\xff\xff\xff12345678abcdefghabcdefghabcdefghabcdefghabcdefgh"))
 	f.Fuzz(func(t *testing.T, said []byte) {
 		conn := struct {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(said), io.Discard}
-		if page, _, _ := Receive(conn, tagsOf("abcd"), nil); page < None || page > 3 {
+		if page, _, _ := Receive(conn, tagsOf("abcdefg"), nil); page < None || page > 6 {
 			t.Errorf("page %d", page)
 		}
 	})

@@ -167,6 +167,17 @@ func encode(value any) []byte {
 	return append(b, '\n')
 }
 
+// encodePointer pads a pointer so that any 16 moves in a row differ in length. A web server's
+// ETag, and rsync's test for a change, may otherwise be the same for two moves within one second.
+func encodePointer(p repo.Pointer) []byte {
+	const lengths = 16
+	b := bytes.TrimSpace(encode(p))
+	for (int64(len(b))+p.Serial)%lengths != 0 { // so most moves shrink it, which suits a full disk
+		b = append(b, ' ')
+	}
+	return append(b, '\n')
+}
+
 // change applies edit to the state, and makes that the repository's by one conditional write. If another command comes first, it
 // calls edit again with the newer state. That state may already show the edit, if the store's answer to an earlier write was lost.
 // It returns the state that it has read since, which may be that of a still later command.
@@ -218,7 +229,7 @@ func (r *Repository) commit(ctx context.Context, s *state, list []byte) (now *st
 		}
 		if failure == nil {
 			s.Write = rand.Text()
-			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, encode(s.Pointer))
+			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, encodePointer(s.Pointer))
 		}
 		if failure != nil && failure != errNotStored && !errors.Is(failure, storage.ErrCondition) {
 			// The new list stays, since the write may yet happen. On a full disk it cannot, and a forget needs the room.

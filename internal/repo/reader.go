@@ -21,6 +21,9 @@ const (
 	maxListBytes    = 256 << 20
 )
 
+// pointerLife is how long a version that is only a time and a size may vouch for the pointer, in checks that nothing has prompted.
+const pointerLife = time.Hour
+
 // URL returns a repository's URL as that of a tree, whether or not it was given with the final "/".
 func URL(rawURL string) string {
 	base, query := rawURL, ""
@@ -37,12 +40,14 @@ type Reader struct {
 	// Admit, if not nil, is given each pointer that the vault serves, and returns the one to go by.
 	Admit func(served *Pointer) (*Pointer, error)
 
-	byName bool // it seeks a release by its name, which never stands for other content, so a pointer of any age will do
+	last   *source.Document // the pointer as it was last read. Only a Reader from Follow has one
+	byName bool             // it seeks a release by its name, which never stands for other content, so a pointer of any age will do
 }
 
-// Pointer reads the pointer, past any cache. Its error is ErrNoRepository if there is none.
+// Pointer returns the pointer, from past any cache. Its error is ErrNoRepository if there is none.
+// A Reader from Follow pays for no chunk while the vault shows that the pointer has not changed.
 func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
-	b, err := r.whole(backend.Fresh(ctx), PointerName, maxPointerBytes)
+	b, err := r.readPointer(backend.Fresh(ctx))
 	if r.byName && (errors.Is(err, source.ErrUnsteady) || source.Fatal(err) && !source.Absent(err)) {
 		if cached, failure := r.whole(ctx, PointerName, maxPointerBytes); failure == nil {
 			b, err = cached, nil
@@ -59,6 +64,32 @@ func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
 	}
 	return r.Admit(p)
 }
+
+func (r Reader) readPointer(ctx context.Context) ([]byte, error) {
+	if r.last == nil {
+		return r.whole(ctx, PointerName, maxPointerBytes)
+	}
+	text, err := r.last.Fetch(ctx, maxPointerBytes)
+	if errors.Is(err, source.ErrChanged) { // as in whole
+		return nil, errReplaced
+	} else if errors.Is(err, source.ErrTooLong) {
+		return nil, nil // which fails to parse
+	} else if err != nil {
+		return nil, err
+	}
+	defer text.Close()
+	return io.ReadAll(text)
+}
+
+// Doubt makes the next call of Pointer read the bytes, unless their version proves them unchanged. A time and a size will then not do.
+func (r Reader) Doubt() {
+	if r.last != nil {
+		r.last.Forget()
+	}
+}
+
+// Document returns the pointer's file, for those who count its reads. It is nil unless the Reader is from Follow.
+func (r Reader) Document() *source.Document { return r.last }
 
 // List reads the list of releases that a pointer leads to.
 func (r Reader) List(ctx context.Context, p *Pointer) (*List, error) {
@@ -128,9 +159,9 @@ func (r Reader) Source(release Release) source.Source {
 }
 
 // Follow is Source for the release with a name, which is looked up when its seal is first asked for.
-// For Current it reads the pointer each time, so that a move shows as a new seal.
+// For Current it checks the pointer each time, so that a move shows as a new seal.
 func (r Reader) Follow(name string) source.Source {
-	r.byName = name != Current
+	r.byName, r.last = name != Current, source.DocumentIn(r.Vault, PointerName, pointerLife)
 	return &releaseSource{Reader: r, name: name}
 }
 

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -64,4 +65,66 @@ func TestAnUnchangedDocumentIsSeldomDownloaded(t *testing.T) {
 		mtime.Store(text.Add(1))
 		after(0, "3")
 	})
+}
+
+func TestAPolledDocumentCostsLittleAndMissesNoChange(t *testing.T) {
+	t.Parallel()
+	hashed := func(w http.ResponseWriter, text, _ int64) {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(fmt.Append(nil, text))))
+	}
+	timed := func(w http.ResponseWriter, _, mtime int64) { AsNginx(w, 1, mtime) }
+	for name, c := range map[string]struct {
+		describe   func(w http.ResponseWriter, text, mtime int64)
+		conditions bool // the server heeds If-None-Match
+		idle       int64
+	}{
+		"a hash":                  {hashed, true, 0},
+		"a hash, no conditions":   {hashed, false, 1},
+		"nginx":                   {timed, true, 1},
+		"nginx, no conditions":    {timed, false, 2},
+		"a time alone":            {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("Last-Modified", HttpTime(mtime)) }, false, 1},
+		"a counter that is stuck": {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("ETag", fmt.Sprintf(`"%d"`, mtime)) }, true, 1},
+		"no version":              {func(http.ResponseWriter, int64, int64) {}, true, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				var downloads, mtime, text atomic.Int64
+				d := source.DocumentIn(InMemory(t, "/tree/", func(w http.ResponseWriter, r *http.Request) {
+					c.describe(w, text.Load(), mtime.Load())
+					if held := r.Header.Get("If-None-Match"); c.conditions && held != "" && held == w.Header().Get("ETag") {
+						w.WriteHeader(http.StatusNotModified)
+					} else if r.Method == http.MethodGet {
+						downloads.Add(1)
+						fmt.Fprint(w, text.Load())
+					}
+				}), "pointer", time.Hour)
+				after := func(wait time.Duration) {
+					t.Helper()
+					time.Sleep(wait)
+					body, err := d.Fetch(t.Context(), 1)
+					Must(t, err)
+					if got, _ := io.ReadAll(body); string(got) != fmt.Sprint(text.Load()) {
+						t.Fatalf("got %q, want %d", got, text.Load())
+					}
+				}
+				after(0)
+				text.Add(1) // within the same second
+				after(0)
+				downloads.Store(0)
+				for range 100 {
+					after(3 * time.Second)
+				}
+				if downloads.Load() != c.idle {
+					t.Errorf("%d downloads while nothing changed, want %d", downloads.Load(), c.idle)
+				}
+				text.Add(1) // with its time kept
+				d.Forget()
+				after(0)
+				text.Add(1)
+				after(time.Hour)
+				mtime.Store(text.Add(1))
+				after(0)
+			})
+		})
+	}
 }

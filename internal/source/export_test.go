@@ -2,4 +2,4 @@ package source
 
 const DefaultIdleTimeout = defaultIdleTimeout
 
-func DocumentOf(s Source) *Document { return &Document{source: s} }
+func DocumentOf(s Source) *Document { return &Document{life: documentLife, source: s} }

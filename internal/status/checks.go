@@ -4,14 +4,11 @@ package status
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // FreshProtocol asks an agent to check the vault.
@@ -22,28 +19,18 @@ const checkAccepted = "checking"
 // AcceptCheck is an agent's answer under FreshProtocol. The check is over once its Report.Checked has reached number.
 func AcceptCheck(conn io.Writer, number int64) { fmt.Fprintln(conn, checkAccepted, number) }
 
-// askForChecks asks each agent that answers and has yet to agree to a check. A new version may be what ends its trouble.
-func (w *Watcher) askForChecks(ctx context.Context, v *View) {
-	var calls errgroup.Group
-	calls.SetLimit(cap(w.fast))
-	for i := range v.Peers {
-		p := &v.Peers[i]
-		w.mu.Lock()
-		_, agreed := w.checks[p.Name]
-		w.mu.Unlock()
-		if p.agent && p.answers && !agreed {
-			calls.Go(func() error { return w.askForCheck(ctx, p) })
-		}
-	}
-	_ = calls.Wait() // the next round asks again
-}
-
-func (w *Watcher) askForCheck(ctx context.Context, p *Peer) error {
+// askForCheck asks an agent that has just answered for a check, if a wait has begun and the agent has yet to agree to one.
+// A new version may be what ends its trouble. If the call fails, the next round asks again.
+func (w *Watcher) askForCheck(q question, name string) {
 	w.mu.Lock()
-	identity := w.identity
+	_, agreed := w.checks[name]
+	waiting := w.checks != nil
 	w.mu.Unlock()
+	if agreed || !waiting {
+		return
+	}
 	var answer string
-	callee, err := w.call(ctx, identity, p.target, FreshProtocol, func(conn *tls.Conn) (err error) {
+	callee, err := w.call(w.ctx, q.as, q.to, FreshProtocol, func(conn *tls.Conn) (err error) {
 		answer, err = bufio.NewReader(io.LimitReader(conn, maxWord)).ReadString('\n')
 		return err
 	})
@@ -52,5 +39,4 @@ func (w *Watcher) askForCheck(ctx context.Context, p *Peer) error {
 		defer w.mu.Unlock()
 		w.checks[callee.Name], _ = strconv.ParseInt(strings.TrimSpace(number), 10, 64) // a false number misleads only about its author
 	}
-	return err
 }

@@ -9,7 +9,6 @@ import (
 
 	"mete/internal/fleet"
 	"mete/internal/job"
-	"mete/internal/mesh"
 	"mete/internal/place"
 )
 
@@ -146,7 +145,6 @@ type Peer struct {
 	AccusedBy   int      `json:"accused_by"`
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
-	target  mesh.Target
 	mirror  string // as in Report, if it answers and watches for new versions
 	answers bool   // it has answered its last question
 	vouches bool   // it has trouble of its own, but has checked its mirror and found the fleet's version there
@@ -183,9 +181,6 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.Doubt = "the peers' job is under another roster than this command's, so members may be missing here; give both the same fleet.json"
 	}
 	for i := range records {
-		if v.Peers[i].target = mesh.Member(i); i >= len(roster.Peers) {
-			v.Peers[i].target = mesh.At(records[i].address)
-		}
 		v.describe(&v.Peers[i], &records[i])
 	}
 	v.compareDigests()

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"mete/internal/backoff"
 )
@@ -99,11 +98,7 @@ func Await(ctx context.Context, tolerated Tolerance, watchers ...*Watcher) []*Vi
 		if !slices.ContainsFunc(views, func(v *View) bool { return v.pastRejections(tolerated).Unfinished(tolerated) != "" }) {
 			return views
 		}
-		var asking sync.WaitGroup
-		for i, w := range watchers {
-			asking.Go(func() { w.askForChecks(ctx, views[i]) })
-		}
-		if asking.Wait(); backoff.Sleep(ctx, watchers[0].options.Every) != nil {
+		if backoff.Sleep(ctx, watchers[0].options.Every) != nil {
 			return views
 		}
 	}

@@ -282,6 +282,11 @@ func (w *Watcher) update(q question, p *peerRecord) (met []string) {
 			p.name, p.issuer = callee.Name, callee.Issuer
 		}
 		defer func() { report.Met = nil }() // it would be most of a Watcher's memory
+		if report.Agent {
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			asking.Go(func() { w.askForCheck(q, callee.Name) })
+		}
 	}
 	return append(w.readRoll(q, p), w.metBy(q, p)...)
 }

@@ -109,8 +109,8 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 }
 
 func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name string) error {
-	want := r.Header.Get("If-Match")
-	o, err := v.open(name, want, r.Method == http.MethodGet)
+	want, held := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
+	o, err := v.open(name, want, r.Method == http.MethodGet && held == "") // only a read of its bytes would expose a version that is out of date
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,11 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	h := w.Header()
 	if want != "" && want != "*" && !strings.Contains(want, o.Version) {
 		http.Error(w, "the file has changed", http.StatusPreconditionFailed)
+		return nil
+	}
+	if strings.Contains(held, o.Version) {
+		h.Set("ETag", o.Version)
+		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
 	from, to, status := int64(0), o.Size, http.StatusOK

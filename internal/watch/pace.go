@@ -26,6 +26,13 @@ func (p Pace) fleetRound() time.Duration {
 // Signs is the time between checks of the marker and the seal: a turn, or at most a minute.
 func (p Pace) Signs() time.Duration { return min(max(p.turn(), time.Second), p.Every) }
 
+// FirstCalls is how many peers an agent tells of a change that its own check has found. Few agents do find one before
+// they are told, and the fewer the rarer their checks are. Together they then reach a good part of the fleet in one round.
+func (p Pace) FirstCalls() int {
+	const round, most = 400 * time.Millisecond, 100
+	return int(min(p.Signs()/round, most))
+}
+
 // Round is the time that one agent takes over these pages: for each LIST's worth a turn, or at
 // most five minutes. It never goes round more than once in Every.
 func (p Pace) Round(pages []source.Page) time.Duration {

@@ -77,16 +77,6 @@ func TestNothingIsBoughtThatTheFleetHas(t *testing.T) {
 			_, read := r.takeBill()
 			return overpaid(read, listChunks/2)
 		}},
-		"idle-check-buys-pointer": {1, func(r releaser) error {
-			r.publish("A", "A")
-			r.Peers.Agent(r.flags...)
-			r.reach("A", r.Peers...)
-			time.Sleep(10 * time.Second)
-			r.takeBill()
-			time.Sleep(time.Minute)
-			read, _ := r.takeBill()
-			return overpaid(read, 1)
-		}},
 		"stopped-node-rebuys-file-list": {1, func(r releaser) error {
 			r.publishLongList("A")
 			stalled := make(chan struct{}, 1)

@@ -26,7 +26,7 @@ var ErrUnsteady = errors.New("the tree changed while it was being listed")
 // Fatal reports whether trying again cannot help.
 func Fatal(err error) bool {
 	return errors.Is(err, ErrChanged) || errors.Is(err, ErrDenied) || errors.Is(err, ErrCeiling) || errors.Is(err, ErrUncounted) ||
-		errors.Is(err, ErrUnsupported) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInconsistent)
+		errors.Is(err, ErrUnsupported) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrInconsistent) || errors.Is(err, ErrUnchanged)
 }
 
 // ErrFolder is for a folder that was asked for as a file.
@@ -65,7 +65,7 @@ var ErrNotSent = errors.New("the request was not sent")
 // Unbilled reports whether a failed read surely cost nothing.
 func Unbilled(err error) bool {
 	_, refused := errors.AsType[*Refusal](err)
-	return refused || errors.Is(err, ErrNotSent)
+	return refused || errors.Is(err, ErrNotSent) || errors.Is(err, ErrUnchanged)
 }
 
 // Mark returns an error with err's words, which also matches mark.

@@ -52,9 +52,9 @@ func (c *AsStored) do(req *http.Request) (*http.Response, error) {
 }
 
 // WholeFile returns the answer for backend.WholeFile. It unpacks a document that is stored compressed, as by 'gcloud storage cp -Z'.
-func WholeFile(body io.ReadCloser, encoding string) (*backend.Answer, error) {
+func WholeFile(body io.ReadCloser, encoding string, e backend.Edition) (*backend.Answer, error) {
 	if !strings.Contains(strings.ToLower(encoding), "gzip") { // some stores add "aws-chunked"
-		return &backend.Answer{ReadCloser: body}, nil
+		return &backend.Answer{ReadCloser: body, Edition: e}, nil
 	}
 	stored := bufio.NewReader(body)
 	var text io.Reader = stored
@@ -69,7 +69,7 @@ func WholeFile(body io.ReadCloser, encoding string) (*backend.Answer, error) {
 	return &backend.Answer{ReadCloser: struct {
 		io.Reader
 		io.Closer
-	}{text, body}}, nil
+	}{text, body}, Edition: e}, nil
 }
 
 const gzipMagic = "\x1f\x8b"

@@ -224,17 +224,31 @@ func (s *Bucket) describe(ctx context.Context, f dataset.File, exact bool) (data
 	return f, s.naming(key, err)
 }
 
+func (s *Bucket) openWhole(ctx context.Context, f dataset.File) (*backend.Answer, error) {
+	return backend.GetChanged(ctx, func() (backend.Edition, error) {
+		object, err := s.headObject(ctx, f, "")
+		if err != nil {
+			return backend.Edition{}, err
+		}
+		return backend.Edition{Tag: quoted(object.ETag), Size: aws.ToInt64(object.ContentLength), Written: aws.ToTime(object.LastModified)}, nil
+	}, func() (*backend.Answer, error) {
+		object, err := call(ctx, s, (*s3.Client).GetObject, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f))})
+		if err != nil {
+			return nil, s.naming(s.keyOf(f), err)
+		}
+		f.Size, f.Version = aws.ToInt64(object.ContentLength), quoted(object.ETag)
+		edition := backend.Edition{Tag: f.Version, Size: f.Size, Written: aws.ToTime(object.LastModified), Proves: rest.VersionIsUnique(f) && !s.hasPlaceholder(f)}
+		return rest.WholeFile(object.Body, aws.ToString(object.ContentEncoding), edition)
+	})
+}
+
 func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backend.Answer, error) {
 	key := s.keyOf(f)
 	if err := s.haveKeys(ctx); err != nil {
 		return nil, err
 	}
 	if n == backend.WholeFile {
-		object, err := call(ctx, s, (*s3.Client).GetObject, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key})
-		if err != nil {
-			return nil, s.naming(key, err)
-		}
-		return rest.WholeFile(object.Body, aws.ToString(object.ContentEncoding))
+		return s.openWhole(ctx, f)
 	}
 	var ifMatch *string
 	etag, timed := rest.ETagOf(f)

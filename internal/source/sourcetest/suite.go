@@ -7,17 +7,20 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/source"
+	"mete/internal/source/backend"
 )
 
 // A Store is a running vault of some kind, which a test can fill.
@@ -47,7 +50,7 @@ func Suite(t *testing.T, start func(*testing.T) Store) {
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
 		"unpinned reads": conformUnpinned, "documents": conformDocument, "selections": conformSelection,
 		"short answers": conformShortAnswers, "ignored ranges": conformIgnoredRanges, "announced limits": conformAnnouncedLimit,
-		"kept connections": conformKeptConnections, "refused files": conformRefusedFile,
+		"kept connections": conformKeptConnections, "refused files": conformRefusedFile, "unchanged documents": conformUnchanged,
 	}
 	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {
@@ -214,6 +217,32 @@ func conformDocument(t *testing.T, st Store) {
 	st.Put("SUMS", []byte("saturday"))
 	if _, err := Fetch(t.Context(), d, 6); !errors.Is(err, source.ErrUnsupported) {
 		t.Errorf("over the limit: %v", err)
+	}
+}
+
+// conformUnchanged rewrites a file at once with as many bytes, which may leave it its ETag.
+func conformUnchanged(t *testing.T, st Store) {
+	st.Options.Traffic = &backend.Traffic{ChunkSize: Chunk}
+	src := MustNew(t, st.URL+"tree/", st.Options)
+	d := source.DocumentIn(src, "day", time.Hour)
+	for _, day := range []string{"monday", "friday", "sunday"} {
+		st.Put("tree/day", []byte(day))
+		text, err := d.Fetch(backend.Fresh(t.Context()), 6)
+		Must(t, err)
+		if got, _ := io.ReadAll(text); string(got) != day {
+			t.Errorf("%s reads %q", day, got)
+		}
+	}
+	first, err := src.Open(t.Context(), dataset.File{Name: "day"}, 0, backend.WholeFile)
+	Must(t, err)
+	first.Close()
+	paid := st.Options.Traffic.Chunks.Load()
+	again, err := src.Open(backend.Unless(t.Context(), first.Edition), dataset.File{Name: "day"}, 0, backend.WholeFile)
+	if err == nil {
+		again.Close()
+	}
+	if !errors.Is(err, backend.ErrUnchanged) || st.Options.Traffic.Chunks.Load() != paid {
+		t.Errorf("the edition %+v is read again: %v", first.Edition, err)
 	}
 }
 

@@ -189,14 +189,14 @@ func (s *Server) getFresh(ctx context.Context, u *url.URL, get func(*url.URL) (*
 	}
 }
 
-// getWhole asks for all of a file. Under backend.Fresh, as for a repository's pointer, only an answer from past any cache counts.
-func (s *Server) getWhole(ctx context.Context, u *url.URL) (resp *http.Response, err error) {
+// askWhole sends a request about all of a file. Under backend.Fresh, as for a repository's pointer, only an answer from past any cache counts.
+func (s *Server) askWhole(ctx context.Context, method string, u *url.URL, conditions http.Header) (resp *http.Response, err error) {
 	get := func(u *url.URL) (*http.Response, error) {
-		header := http.Header{}
+		header := conditions.Clone()
 		if backend.WantsFresh(ctx) {
 			rest.NoCache(header)
 		}
-		return s.do(ctx, http.MethodGet, u, header)
+		return s.do(ctx, method, u, header)
 	}
 	if !s.tree {
 		return s.askAlone(ctx, u, get)

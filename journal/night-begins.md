@@ -1,0 +1,1 @@
+# How a night begins, and what that costs
