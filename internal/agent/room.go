@@ -179,6 +179,7 @@ func (t *target) start(cfg node.Config) (*node.Node, func(), error) {
 	if err != nil {
 		return n, stopped, err
 	}
+	t.readBefore = n.Status().Reads - cfg.Reads
 	t.Room.update(t.agent, func(self *tenant) { self.node, self.base = n, cfg.Base })
 	return n, func() {
 		t.Room.update(t.agent, func(self *tenant) { self.node, self.base, self.baseDeleted = nil, "", false })

@@ -39,7 +39,7 @@ func (n *Node) finish() {
 	n.forgetSeedAge()
 	n.endBilling()
 	n.sums.ForgetSpoilt()
-	n.cfg.NoteDone()
+	n.cfg.NoteDone(n.cfg.Out)
 	if !n.stillHoldsOutput() { // last, as any call to a shared disk may stall until another machine has taken over
 		return
 	}

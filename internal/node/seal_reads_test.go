@@ -103,7 +103,7 @@ func TestWrongURLsInARowDoNotCostTheTrailerAgain(t *testing.T) {
 	l.cfg.Home = l.cfg.Out
 	_, err = l.run(0, nil)
 	l.must(err)
-	if left, _ := filepath.Glob(filepath.Join(state.Dir(l.cfg.Out), "*-former*")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(state.Dir(l.cfg.Out), "*-of-*")); len(left) > 1 {
 		t.Errorf("after done it still keeps %q", left)
 	}
 }

@@ -36,7 +36,7 @@ func (l *Listing) findSeal(ctx context.Context, src source.Source, reader func()
 		return nil, nil, nil
 	}
 	if trailer, unfit = seal.Parse(b); unfit == nil {
-		l.trailer, l.hints = sha256.Sum256(b), hints{trailer.History(), trailer.Zeros()}
+		l.trailer, l.hints = sha256.Sum256(b), hints{trailer.History(), trailer.TableID(), trailer.Zeros()}
 	}
 	return trailer, unfit, nil
 }

@@ -46,12 +46,12 @@ func (t Terms) noteBegun(out string, l Listing, j *job.Job) {
 	}
 }
 
-// NoteDone follows done. It forgets the files of earlier syncs, and what is kept of earlier seals.
-func (r Resolved) NoteDone() {
+// NoteDone follows done at out. It forgets the files of earlier syncs, and what is kept of the seals that no version has.
+func (r Resolved) NoteDone(out string) {
 	if r.Home == "" {
 		return
 	}
-	if r.dropFormers(); r.tree {
+	if r.keepSealWith(out); r.tree {
 		_ = lastsync.Finish(r.Home, r.Job) // or else the next sync also asks about files that have gone before
 	}
 }

@@ -8,19 +8,18 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"mete/internal/dataset"
-	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/seal"
+	"mete/internal/sections"
 	"mete/internal/source"
 	"mete/internal/state"
 	"mete/internal/store"
 )
 
-// A sealReader pays for the parts of a seal that a peer needs before its job
-// begins, and keeps them beside the output so as not to pay again.
+// A sealReader gets the parts of a seal that a peer needs before its job begins. Whatever it reads from the vault is counted, resumed
+// after a stop, and kept beside the output; see kept.go. Whatever the trailer has a hash of is taken from another node, if one has it.
 type sealReader struct {
 	source    source.Source
 	chunkSize int
@@ -42,22 +41,6 @@ const (
 // unusableSuffix names the note of which version of a part was last read in vain.
 const unusableSuffix = "-unusable"
 
-// formerSuffix marks a part of an earlier seal. It is wanted again if the seals since were those of wrong commands, and so stays until done.
-const formerSuffix = "-former"
-
-// formers returns the names of those that are kept of one part, or with "" of any.
-func formers(out, part string) []string {
-	names, _ := disk.OS.ReadDir(state.Dir(out)) // if this fails, the part is paid for again
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part+formerSuffix) })
-}
-
-// dropFormers removes what is kept of earlier seals.
-func (r Resolved) dropFormers() {
-	for _, name := range formers(r.Home, "") {
-		_ = state.Bytes(state.Name(name)).Remove(r.Home) // or else after the next done
-	}
-}
-
 type readAt = func(off int64, buf []byte) error
 
 // trailer returns the bytes for seal.Parse.
@@ -69,14 +52,15 @@ func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error)
 		func(b []byte) bool { _, err := seal.Parse(b); return err == nil })
 }
 
-// listing returns the bytes for seal.Trailer.Release.
+// listing returns the bytes for seal.Trailer.Release. They are nil if the seal is damaged.
 func (s sealReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) ([]byte, error) {
-	return s.once(ctx, listingPart, f, false, func(read readAt, _ []byte) ([]byte, error) {
-		if b, err := s.nextListing(ctx, f, t); b != nil || err != nil {
-			return b, err
-		}
-		return t.ReadListing(f.Size, s.chunkSize, read)
-	}, t.IsListing)
+	section := s.section(t.ListingRange(), func(b []byte) bool { return t.IsListing(b) && t.Bears(b, f.Size) })
+	if b := s.kept(listingPart, section.ID, t.IsListing); b != nil {
+		return b, nil
+	} else if b, err := s.nextListing(ctx, f, t, section); b != nil || err != nil {
+		return b, err
+	}
+	return s.fetch(ctx, listingPart, f, section, s.exchange(f), nil)
 }
 
 // marker returns the bytes of the nth file that was written after the seal. Only a second read can vouch for them.
@@ -90,58 +74,97 @@ func (s sealReader) marker(ctx context.Context, n int, f dataset.File) ([]byte, 
 	}, func([]byte) bool { return true })
 }
 
-func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error) {
-	b, err := s.once(ctx, tablePart, fit.Table, false, func(read readAt, _ []byte) ([]byte, error) {
-		b := make([]byte, fit.Table.Size)
-		return b, read(0, b)
-	}, func(b []byte) bool { return fit.Vouches(b, s.chunkSize) })
-	if err == nil && !fit.Vouches(b, s.chunkSize) {
+// table returns the whole table, for the direct rule.
+func (s sealReader) table(ctx context.Context, fit *seal.Fit, id dataset.Hash) (b SealTable, err error) {
+	sound := func(b []byte) bool { return fit.Vouches(b, s.chunkSize) }
+	if b = s.kept(tablePart, id, sound); b == nil {
+		b, err = s.fetch(ctx, tablePart, fit.Table, s.section(seal.Range{ID: id, Size: fit.Table.Size}, sound), nil, nil)
+	}
+	if err == nil && !sound(b) {
 		err = errors.New("the seal's table is damaged; have the publisher run 'mete seal' again")
 	}
 	return b, err
 }
 
-// once returns what fetch reads of this version of the seal, or what an earlier call kept. Bytes that are not
-// sound are never kept. They are read a second time, in case a bit flipped on the way, unless they were known to
-// be damaged. Set afresh if other bytes could have the same version: the seal is then read again, except that an
-// unfinished job at its ceiling on reads uses the kept bytes.
-func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
-	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
-		label := sha256.Sum256(fmt.Appendf(nil, "2 %q %q %d %s", f.Object, f.Version, f.Size, b))
-		return append(label[:], b...)
+func (s sealReader) section(at seal.Range, sound func([]byte) bool) sections.Section {
+	return sections.Section{ID: at.ID, Offset: at.Offset, Size: at.Size, ChunkSize: s.chunkSize, Sound: func(b *sections.Body) bool { return sound(b.Bytes()) }}
+}
+
+// exchange returns the means to ask other nodes for a section of this seal. It is nil if the whole seal is on this machine already,
+// and under the direct rule, where a node takes nothing from its peers.
+func (s sealReader) exchange(f dataset.File) *sections.Exchange {
+	if rule, _, _ := job.Choose(s.terms.Declaration, nil, true, s.terms.Rule); rule == job.Direct || f.Object == "" {
+		return nil
 	}
-	fits := func(b []byte) bool {
-		return len(b) >= sha256.Size && bytes.Equal(b, labelled(b[sha256.Size:])) && sound(b[sha256.Size:])
+	return s.terms.Sections
+}
+
+// fetch returns a section that is not kept: from another node if there is an exchange, and otherwise from the vault, where an earlier run left off.
+// It keeps the section. The bytes are nil if the seal is damaged. instead is as in sections.Exchange.Get.
+func (s sealReader) fetch(ctx context.Context, part string, f dataset.File, section sections.Section, x *sections.Exchange, instead func() error) ([]byte, error) {
+	if section.Offset+section.Size > f.Size {
+		return nil, nil
 	}
-	var kept []byte
-	last, _ := state.Bytes(state.Name(name)).Read(s.out)
-	keep := func(b []byte) { // if this fails, the next run pays again
-		if last != nil && kept == nil {
-			_ = state.Bytes(state.Name(name)).KeepAs(s.out, state.Name(fmt.Sprintf("%s%s-%.8x", name, formerSuffix, last)))
-		}
-		_ = state.Bytes(state.Name(name)).Write(s.out, labelled(b))
+	body, err := x.Get(ctx, s.shelf(), section, s.read(&payment{sealReader: s, part: part}, f), instead)
+	if errors.Is(err, sections.ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if fits(last) {
-		if kept = last[sha256.Size:]; !afresh {
-			return kept, nil
-		}
-	} else if !afresh {
-		for _, file := range formers(s.out, name) {
-			if former, _ := state.Bytes(state.Name(file)).Read(s.out); fits(former) {
-				keep(former[sha256.Size:])
-				return former[sha256.Size:], nil
-			}
-		}
-	}
-	unusable, _ := state.Bytes(state.Name(name + unusableSuffix)).Read(s.out)
-	again := kept != nil || bytes.Equal(unusable, labelled(nil))
-	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart && name != historyPart}
-	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
+	defer body.Close()
+	return body.Bytes(), nil
+}
+
+// read returns the one way in which a part is read from the vault, which counts each chunk first.
+func (s sealReader) read(paid *payment, f dataset.File) sections.Read {
+	reader := &source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
 	if m := s.terms.Meter; m != nil && paid.billed() {
 		reader.Bytes, reader.Throttle = &m.Bytes, m.Download
 	}
-	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
+	return func(ctx context.Context, off int64, buf []byte, progress func(int)) error {
+		return reader.Read(ctx, f, off, buf, progress)
+	}
+}
+
+// longPart is the number of chunks from which a trailer is worth resuming.
+const longPart = 16
+
+// once is for the parts that no hash names, and that so only the vault can give. It returns what fetch reads of this version of the file,
+// or what an earlier call kept. Bytes that are not sound are never kept. They are read a second time, in case a bit flipped on the way, unless
+// they were known to be damaged. Set afresh if other bytes could have the same version: the part is then read again, except that an
+// unfinished job at its ceiling on reads uses the kept bytes.
+func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
+	labelled := func(b []byte) []byte { return append(label(f, b), b...) }
+	fits := func(b []byte) bool {
+		return len(b) >= sha256.Size && bytes.Equal(b[:sha256.Size], label(f, b[sha256.Size:])) && sound(b[sha256.Size:])
+	}
+	var kept []byte
+	if last, _ := state.Bytes(state.Name(name)).Read(s.out); fits(last) {
+		if kept = last[sha256.Size:]; !afresh {
+			s.keepVersion(name, f)
+			return kept, nil
+		}
+	} else if earlier, _ := state.Bytes(versionName(name, f)).Read(s.out); !afresh && fits(earlier) {
+		s.keepLast(name, f, earlier)
+		return earlier[sha256.Size:], nil
+	}
+	unusable, _ := state.Bytes(state.Name(name + unusableSuffix)).Read(s.out)
+	again := kept != nil || bytes.Equal(unusable, labelled(nil))
+	paid := &payment{sealReader: s, part: name, check: again}
+	vault := s.read(paid, f)
+	read := func(off int64, buf []byte) error {
+		if afresh || len(buf) < longPart*s.chunkSize {
+			return vault(ctx, off, buf, nil)
+		}
+		id := dataset.Hash(label(f, fmt.Append(nil, name, off, len(buf))))
+		body, err := s.shelf().Buy(ctx, sections.Section{ID: id, Offset: off, Size: int64(len(buf)), ChunkSize: s.chunkSize}, vault)
+		if err == nil {
+			copy(buf, body.Bytes())
+			body.Close()
+		}
+		return err
+	}
 	b, err := fetch(read, kept)
 	good := err == nil && sound(b)
 	if err == nil && !good && (!paid.check || kept != nil) {
@@ -155,7 +178,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		if paid.free > 0 && !bytes.Equal(b, kept) { // so it was the first read of a new version
 			_ = s.pending.charge(paid.free)
 		}
-		keep(b)
+		s.keepLast(name, f, labelled(b))
 	case err == nil && !again:
 		_ = state.Bytes(state.Name(name+unusableSuffix)).Write(s.out, labelled(nil))
 	}

@@ -28,10 +28,12 @@ var holdersNote = state.Gob[unfinished](state.Holders)
 const longestStart = 10 * time.Minute
 
 // ReservePort comes as soon as Home is locked. If partners were staying for the last run, they then stay for this one while it starts.
-func (r *Runner) ReservePort() {
+func (r *Runner) ReservePort() (reserved bool) {
 	if last, _ := holdersNote.Read(r.Home); last.Awaited && r.Peer.Follows() && r.Peer.Host != nil {
 		r.Peer.Host.Reserve(longestStart)
+		return true
 	}
+	return false
 }
 
 // recallHolders takes up the last run's waits, unless an earlier job of this run has handed over its own.

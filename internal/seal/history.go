@@ -48,6 +48,8 @@ type Change struct {
 	// Sizes are those of its streams, and XXH3 is the low half of the hash of all three.
 	Sizes [streams]uint32 `json:"sizes"`
 	XXH3  uint32          `json:"xxh3"`
+	// SHA256 is the beginning of that hash of all three, so that peers can take them from each other; see Vouched.
+	SHA256 []byte `json:"sha256,omitempty"`
 	// Spares is about how many chunks its runs and entries spare a fleet.
 	Spares int64 `json:"spares"`
 }
@@ -123,7 +125,7 @@ func (h History) Read(n int, sealSize int64, readAt func(off int64, buf []byte) 
 // Holds reports whether some bytes begin with the newest n changes, undamaged.
 func (h History) Holds(n int, b []byte) bool {
 	for _, c := range h.Changes[:n] {
-		if c.size() > int64(len(b)) || uint32(xxh3.Hash(b[:c.size()])) != c.XXH3 {
+		if c.size() > int64(len(b)) || uint32(xxh3.Hash(b[:c.size()])) != c.XXH3 || c.SHA256 != nil && !bytes.Equal(hashChange(b[:c.size()]), c.SHA256) {
 			return false
 		}
 		b = b[c.size():]

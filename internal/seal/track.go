@@ -207,9 +207,8 @@ func (h *Hashed) changeFrom(before *origin, old, plain []byte, zipped int) (Chan
 	var parts [streams][]byte
 	var work sync.WaitGroup
 	work.Go(func() { parts[namesStream] = patchUnder(zipped, old, plain) })
-	// The fleet shares the table, but each peer reads the history for itself.
 	work.Go(func() {
-		parts[entriesStream] = patchUnder(len(h.table)/(2*max(h.tracker.Peers, 1)), before.table, h.table)
+		parts[entriesStream] = patchUnder(len(h.table)/(2*Buyers(h.tracker.Peers)), before.table, h.table)
 	})
 	m, spared := h.changedRuns(before)
 	if len(m) > 0 {
@@ -226,6 +225,9 @@ func (h *Hashed) changeFrom(before *origin, old, plain []byte, zipped int) (Chan
 	return c, b
 }
 
+// Buyers is about how many of a fleet's peers read the newest change from the vault. The others take it from those.
+func Buyers(peers int) int { return min(max(peers, 1), 3) }
+
 // patchUnder returns a zipped patch, or nil if that would not be shorter than limit.
 func patchUnder(limit int, old, now []byte) []byte {
 	const bestZip = 4 // which is more than names or hashes allow
@@ -237,21 +239,42 @@ func patchUnder(limit int, old, now []byte) []byte {
 	return nil
 }
 
-// track notes the history and the fingerprints in an index, and returns their sections, which are to lie from an offset on.
+// track notes the history and the fingerprints in an index that is otherwise complete, and returns their sections, which are to lie from an offset on.
 func (h *Hashed) track(x *index, old, plain []byte, offset int) (sections [][]byte) {
 	t, chunk := h.tracker, h.subject.ChunkSize
 	sum := sha256.Sum256(plain)
 	x.Unzipped, x.Prints = sum[:], prints{int64(offset), t.block, xxh3.Hash(t.section)}
 	changes, b := h.history(old, plain, int(x.Listing.Size+x.Writes.Size), x.Pages)
-	head := min(len(b), chunk/4, maxHead)
-	var padding []byte
-	if offset += len(t.section); head < len(b) {
-		padding = make([]byte, (chunk-offset%chunk)%chunk)
+	if len(changes) == 0 {
+		return [][]byte{t.section}
 	}
-	if len(changes) > 0 {
-		x.History = History{changes, b[:head], int64(offset + len(padding))}
+	changes, rest := slices.Clone(changes), b
+	for n, c := range changes { // the seal before may be of a release that gave its changes no strong hash
+		changes[n].SHA256, rest = hashChange(rest[:c.size()]), rest[c.size():]
 	}
-	return [][]byte{t.section, padding, b[head:]}
+	offset += len(t.section)
+	padding := make([]byte, (chunk-offset%chunk)%chunk)
+	x.History = History{Changes: changes, Offset: int64(offset + len(padding))}
+	if x.fillHead(b, chunk); len(x.History.Head) == len(b) {
+		padding = nil
+	}
+	return [][]byte{t.section, padding, b[len(x.History.Head):]}
+}
+
+// fillHead puts in History.Head as much of the changes as the trailer's last chunk has room for, since every peer pays for that chunk anyway.
+func (x *index) fillHead(changes []byte, chunk int) {
+	size := func() int { return len(zip(x)) + footerSize }
+	bare := size()
+	limit := (bare + chunk - 1) / chunk * chunk
+	for head := min(len(changes), limit-bare, maxHead); head > 0; {
+		x.History.Head = changes[:head]
+		over := size() - limit
+		if over <= 0 {
+			return
+		}
+		head -= over + head/64
+	}
+	x.History.Head = nil
 }
 
 // maxHead bounds History.Head, however large a chunk is.

@@ -4,8 +4,8 @@
 
 **Found by.** A model tester, at e4c7020e.
 
-**Cause.** A job cannot be named before its files are known, so each node reads the list and the history from the vault. Only the table of hashes travels through the fleet.
+**Cause.** A job cannot be named before its files are known, so each node read the list and the history from the vault. Only the table of hashes travelled through the fleet.
 
-**Open.** The seal's trailer has the hash of the list, so the list could come from any peer. That needs an exchange between nodes before their job begins.
+**Fix.** The trailer has the hash of the list, and now of each change in the history. One node buys them, and the others take them from each other before their job; see [the decision](../sections-travel.md).
 
-**Test.** The case `every-node-buys-file-list` of `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestAgentsBuyEachListOfFilesOnce` and `TestGetsThatStartTogetherBuyOneListOfFiles` in internal/fleettest/nightly, and the tests of internal/sections for liars and stalls.

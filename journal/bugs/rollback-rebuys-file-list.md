@@ -4,8 +4,8 @@
 
 **Found by.** A model tester, at e4c7020e.
 
-**Cause.** An agent keeps only the latest release's list, and a seal's history leads only forwards.
+**Cause.** An agent kept only the latest release's list, and a seal's history leads only forwards.
 
-**Open.** The list should be kept with each version.
+**Fix.** Each trailer and list is kept for as long as some version has that seal. The history counts what a return has really read.
 
-**Test.** The case `rollback-rebuys-file-list` of `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestAgentsBuyEachListOfFilesOnce` in internal/fleettest/nightly.

@@ -4,8 +4,8 @@
 
 **Found by.** A model tester, at e4c7020e.
 
-**Cause.** A part of a seal is read into memory in one call, and is kept only once all of it has come.
+**Cause.** A part of a seal was read into memory in one call, and was kept only once all of it had come.
 
-**Open.** What arrives should be appended to a file, and the next run should resume from its length.
+**Fix.** What arrives of a list, a history, a table or a long trailer goes into a file that is synced twice a second, and the next run goes on from there. Each request is sized to take about a second, since it is counted before it is made.
 
-**Test.** The case `stopped-node-rebuys-file-list` of `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestAStoppedNodeKeepsWhatItHasBoughtOfASeal` in internal/fleettest/nightly, and `TestAPurchaseResumes` in internal/sections.

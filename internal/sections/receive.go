@@ -1,0 +1,146 @@
+package sections
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/mesh"
+)
+
+// A sender keeps its turn while it brings one part in fairShare of the section in each fairTime. A slower one gives way to any other, which goes on where it stopped.
+const fairShare, fairTime = 16, time.Second
+
+// A receiver takes one section from one sender at a time.
+type receiver struct {
+	shelf   Shelf
+	section Section
+	found   func() // is called once the section is complete and sound
+
+	turn chan struct{} // whoever holds it may use body and senders
+
+	body    *Body
+	senders []mesh.Target // of what body has
+	whole   bool
+
+	mu         sync.Mutex
+	size, have int64
+	callers    int    // that hold the turn, or wait for it
+	cut        func() // ends the call that holds it
+	fairUntil  time.Time
+	fairFrom   int64
+	shunned    []mesh.Target
+}
+
+func (r *receiver) init(shelf Shelf, section Section) {
+	r.shelf, r.section, r.turn = shelf, section, make(chan struct{}, 1)
+}
+
+func (r *receiver) held() (size, have int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.size, r.have
+}
+
+func (r *receiver) active() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.callers > 0
+}
+
+func (r *receiver) shuns(sender mesh.Target) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.shunned, sender)
+}
+
+// needsSender reports whether another should be looked for. It ends the turn of a slow one if another waits.
+func (r *receiver) needsSender() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slow := time.Now().After(r.fairUntil)
+	if slow && r.callers > 1 && r.cut != nil {
+		r.cut()
+	}
+	return r.callers == 0 || slow && r.callers == 1
+}
+
+// take reads what follows the verdict sending: first what head has buffered, and then the rest, which keeps to the limits on bandwidth.
+func (r *receiver) take(ctx context.Context, sender mesh.Target, head *bufio.Reader, rest io.Reader, cut func()) error {
+	r.change(func() { r.callers++ })
+	defer r.change(func() { r.callers-- })
+	r.needsSender()
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if r.whole {
+		return nil
+	}
+	r.change(func() { r.cut, r.fairUntil = cut, time.Now().Add(fairTime) })
+	defer r.change(func() { r.cut = nil })
+	in := io.MultiReader(io.LimitReader(head, int64(head.Buffered())), rest)
+	var sent span
+	if err := binary.Read(in, binary.BigEndian, &sent); err != nil {
+		return err
+	}
+	size, have := r.held()
+	if sent.Size <= 0 || sent.Size > 2*r.section.Size+1024 || sent.Offset < 0 || sent.Offset > 0 && (sent.Size != size || sent.Offset > have) {
+		return ErrDamaged
+	} else if sent.Offset == 0 {
+		r.startOver()
+		r.body = r.shelf.draft(r.section.ID)
+	}
+	r.body.size, r.senders = sent.Size, append(r.senders, sender)
+	r.change(func() { r.size, r.have, r.fairFrom = sent.Size, sent.Offset, sent.Offset })
+	buf := make([]byte, 32<<10)
+	for have = sent.Offset; have < sent.Size; {
+		n, err := in.Read(buf[:min(int64(len(buf)), sent.Size-have)])
+		r.body.write(buf[:n], have)
+		have += int64(n)
+		r.change(func() {
+			if r.have = have; have-r.fairFrom > sent.Size/fairShare {
+				r.fairFrom, r.fairUntil = have, time.Now().Add(fairTime)
+			}
+		})
+		if err != nil && have < sent.Size {
+			return err
+		}
+	}
+	if r.whole = r.section.Sound(r.body); r.whole {
+		r.shelf.keep(r.section.ID, r.body)
+		r.found()
+		return nil
+	}
+	r.change(func() { r.shunned = append(r.shunned, r.senders[0]) }) // of several, the first is the likeliest liar, since it failed to finish
+	r.startOver()
+	return ErrDamaged
+}
+
+func (r *receiver) change(alter func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	alter()
+}
+
+func (r *receiver) startOver() {
+	if r.body != nil {
+		r.body.Close()
+	}
+	r.body, r.senders = nil, nil
+	r.change(func() { r.size, r.have = 0, 0 })
+}
+
+// end follows the last call. It returns the section, if that has come.
+func (r *receiver) end() *Body {
+	if !r.whole {
+		r.startOver()
+	}
+	return r.body
+}
