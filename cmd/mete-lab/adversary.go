@@ -46,9 +46,9 @@ It reads the whole dataset into memory first. 'mete-lab run' starts it. The atta
 
 func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func()) error {
 	j := peer.Job
-	data := make([][]byte, len(j.Files))
+	data := make([][]byte, j.Files.Len())
 	reader := source.Reader{Source: peer.Reading(peer.Source), ChunkSize: j.ChunkSize, Sealed: len(j.SealPages) > 0}
-	for n, f := range j.Files {
+	for n, f := range j.Files.All() {
 		data[n] = make([]byte, f.Size)
 		if err := reader.Read(ctx, f, 0, data[n], nil); err != nil {
 			return err

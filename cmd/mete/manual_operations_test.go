@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/evidence"
 	"mete/internal/fleet"
 	"mete/internal/job"
@@ -110,7 +111,7 @@ func TestTheCheckOfEvidenceWorksAsWritten(t *testing.T) {
 	check(t, err)
 	listing, err := from.List(t.Context())
 	check(t, err)
-	j, err := job.New(job.Spec{Roster: roster.ID(), Peers: 3, Files: listing.Files, ChunkSize: chunkSize, Rule: job.Quorum,
+	j, err := job.New(job.Spec{Roster: roster.ID(), Peers: 3, Files: dataset.ListOf(listing.Files), ChunkSize: chunkSize, Rule: job.Quorum,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.34, Liars: 0.34, Risk: 1e-9}})
 	check(t, err)
 	member := func(name string) *ledger.Notary {

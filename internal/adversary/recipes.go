@@ -73,7 +73,7 @@ func bomb(l *liar) {
 func stray(l *liar) {
 	l.cook(func(piece int) []byte {
 		at := l.job.Layout.Piece(piece)
-		fileSize := int(l.job.Files[at.File].Size)
+		fileSize := int(l.job.Files.Size(at.File))
 		var windows []int
 		for range []int{3, 3, 200}[piece%3] { // three is the most that are read
 			windows = append(windows, l.rand.IntN(fileSize), at.Size)

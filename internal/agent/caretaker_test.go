@@ -28,7 +28,7 @@ func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
 		must(err)
 		defer s.close()
 		release := func(serial int, file string) version {
-			j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: file, Version: "1"}}})
+			j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{{Name: file, Version: "1"}})})
 			must(err)
 			v := versionOf(serial, j)
 			st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})

@@ -21,7 +21,7 @@ import (
 // A tree is a finished version with its list of files.
 type tree struct {
 	root   string
-	files  []dataset.File
+	files  dataset.List
 	sealed bool
 }
 
@@ -33,10 +33,7 @@ func (s *versions) tree(v version) (t tree, err error) {
 	if err != nil {
 		return tree{}, err
 	}
-	t.files, t.sealed = j.Files, len(j.SealPages) > 0
-	if n := len(t.files); n > 0 && t.files[n-1].Seal {
-		t.files = t.files[:n-1]
-	}
+	t.files, t.sealed = j.Files.WithoutSeal(), len(j.SealPages) > 0
 	return t, nil
 }
 
@@ -63,14 +60,14 @@ func (s *versions) listChanges(ctx context.Context, previous, v version, path st
 		lines.WriteString(cmp.Or(name, ".") + "\n") // Flush reports any error
 	}
 	findOld, findNew := dataset.NewIndex(was.files).Finder(), dataset.NewIndex(now.files).Finder()
-	for i := 0; i < len(now.files) && ctx.Err() == nil; i++ {
-		file := now.files[i]
-		if at, had := findOld(file.Name); !file.Mode.IsDir() && (!had || !sameEntry(was, now, was.files[at], file)) {
+	for i := 0; i < now.files.Len() && ctx.Err() == nil; i++ {
+		file := now.files.At(i)
+		if at, had := findOld(file.Name); !file.Mode.IsDir() && (!had || !sameEntry(was, now, was.files.At(at), file)) {
 			list(file.Name)
 		}
 	}
-	for _, file := range was.files {
-		if at, has := findNew(file.Name); !file.Mode.IsDir() && (!has || now.files[at].Mode.IsDir()) {
+	for file := range was.files.Values() {
+		if at, has := findNew(file.Name); !file.Mode.IsDir() && (!has || now.files.At(at).Mode.IsDir()) {
 			list(file.Name)
 		}
 	}

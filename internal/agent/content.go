@@ -22,7 +22,7 @@ type contentID struct {
 
 func contentOf(digest string, j *job.Job, l resolve.Listing) contentID {
 	c := contentID{Digest: digest, Sealed: len(j.SealPages) > 0, Listed: !l.Manifest}
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		switch mode := cmp.Or(f.Mode, l.Modes[f.Name]); {
 		case f.Seal, mode == 0:
 		case mode.IsDir():

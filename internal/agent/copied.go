@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"strings"
 
 	"mete/internal/dataset"
@@ -9,7 +8,7 @@ import (
 )
 
 // IsFolder reports whether a tree with these entries is itself an agent's folder, as a backup of one is.
-func IsFolder(files []dataset.File) bool {
+func IsFolder(files dataset.List) bool {
 	own := state.Dir(versionsDir)
-	return slices.ContainsFunc(files, func(f dataset.File) bool { return f.Name == own || strings.HasPrefix(f.Name, own+"/") })
+	return files.ContainsFunc(func(f dataset.File) bool { return f.Name == own || strings.HasPrefix(f.Name, own+"/") })
 }

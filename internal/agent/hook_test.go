@@ -59,7 +59,7 @@ func TestAHooksFilesAreDurableBeforeItsSuccessIs(t *testing.T) {
 	}
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	must(err)
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "g/a", Version: "1"}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{{Name: "g/a", Version: "1"}})})
 	must(err)
 	s, v := &versions{dir: dir}, place(nil, j)
 	st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})

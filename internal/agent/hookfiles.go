@@ -179,7 +179,7 @@ func (h *hook) survey(v version) (work, error) {
 		}
 		for _, name := range names {
 			name = path.Join(folders[0], name)
-			if file, listed := index.Find(name); listed && r.Job.Files[file].Mode.IsDir() || !listed && index.HasBelow(name) {
+			if file, listed := index.Find(name); listed && r.Job.Files.At(file).Mode.IsDir() || !listed && index.HasBelow(name) {
 				folders = append(folders, name)
 			} else if !listed && name != seal.TreeName {
 				found.names = append(found.names, "/"+name)

@@ -74,7 +74,7 @@ func (a *agent) trip(from, to version) (*carry.Trip, error) {
 		}
 		for dir := disk.Parent(name); dir != ""; dir = disk.Parent(dir) {
 			at, listed := has.Find(dir)
-			if listed && !now.files[at].Mode.IsDir() || !listed && !has.HasBelow(dir) && (had.Has(dir) || had.HasBelow(dir)) {
+			if listed && !now.files.At(at).Mode.IsDir() || !listed && !has.HasBelow(dir) && (had.Has(dir) || had.HasBelow(dir)) {
 				return true
 			}
 		}
@@ -84,7 +84,7 @@ func (a *agent) trip(from, to version) (*carry.Trip, error) {
 		Shown: a.versions.turnOf(to) > 0, Released: releasedIn(now.files), Skipped: skipped}, nil
 }
 
-func releasedIn(files []dataset.File) func(name string) bool {
+func releasedIn(files dataset.List) func(name string) bool {
 	index := dataset.NewIndex(files)
 	return func(name string) bool { return index.Has(name[1:]) || index.HasBelow(name[1:]) }
 }

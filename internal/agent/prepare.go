@@ -67,7 +67,7 @@ func (s *versions) removeStaleMarks(working version) {
 }
 
 // markUnprepared marks a version that is about to be made, or made again, of these files.
-func (a *agent) markUnprepared(v version, files []dataset.File) error {
+func (a *agent) markUnprepared(v version, files dataset.List) error {
 	s, path := a.versions, a.versions.path(v)
 	lost := gone(path) || emptied(path, files)
 	if a.PrepareCommand == "" && a.Local == nil || !lost && s.prepared(v) && (s.hasNote(v, digestNote) || s.leadsTo(v)) {

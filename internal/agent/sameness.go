@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -59,7 +58,7 @@ func (s *versions) tells(v version) told {
 
 func hasMode(f dataset.File) bool { return f.Mode.Perm() != 0 }
 
-func hasModes(files []dataset.File) bool { return slices.ContainsFunc(files, hasMode) }
+func hasModes(files dataset.List) bool { return files.ContainsFunc(hasMode) }
 
 // digestNote is written beside a version before it is switched to.
 var digestNote = state.Bytes(state.Digest)
@@ -87,14 +86,14 @@ func (s *versions) sameEntries(a, b version, times bool) bool {
 }
 
 // hasEntries reports whether a version, which lists some files, has all those that are wanted. A folder that it does not list need only fit.
-func (s *versions) hasEntries(v version, files, wanted []dataset.File, times bool) bool {
+func (s *versions) hasEntries(v version, files, wanted dataset.List, times bool) bool {
 	root, err := state.Locate(s.path(v))
 	find := dataset.NewIndex(files).Finder()
-	return err == nil && !slices.ContainsFunc(wanted, func(want dataset.File) bool {
+	return err == nil && !wanted.ContainsFunc(func(want dataset.File) bool {
 		if want.Seal {
 			return false
 		} else if at, listed := find(want.Name); listed {
-			f := &files[at]
+			f := files.Ref(at)
 			return f.Mode != want.Mode || f.Link != want.Link || times && f.ModTime != want.ModTime
 		}
 		info, exists, _ := disk.StatIn(disk.OS, root, want.Name)

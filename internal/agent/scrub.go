@@ -36,9 +36,9 @@ type entry struct {
 func entryOf(f dataset.File) entry { return entry{f.Name, f.Link.String(), f.Mode.Type(), f.Size} }
 
 // sampleOf returns entries from all parts of a dataset. It keeps none of the list's memory.
-func sampleOf(files []dataset.File) (sample []entry) {
-	for i := 0; i < len(files); i += (len(files) + sampleSize - 1) / sampleSize {
-		if e := entryOf(files[i]); !files[i].Seal {
+func sampleOf(files dataset.List) (sample []entry) {
+	for i := 0; i < files.Len(); i += (files.Len() + sampleSize - 1) / sampleSize {
+		if e := entryOf(files.At(i)); !files.At(i).Seal {
 			e.name = strings.Clone(e.name)
 			sample = append(sample, e)
 		}
@@ -175,7 +175,7 @@ func (a *agent) readBack(ctx context.Context, v version, paced bool) (sample []e
 		return nil, err
 	}
 	sample = sampleOf(r.Job.Files)
-	for _, f := range r.Job.Files {
+	for f := range r.Job.Files.Values() {
 		if !f.Seal && entryOf(f).wrongIn(root) {
 			return sample, fmt.Errorf("%s: %w", disk.Join(root, f.Name), replica.ErrDamaged)
 		} else if ctx.Err() != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"mete/internal/dataset"
@@ -129,7 +128,7 @@ func (a *agent) missesSeal(s *observation) bool {
 	sealed, hadModes := a.lastJob()
 	unsure := func(f dataset.File) bool { return f.Size > 0 && source.VersionIsMtime(f) && !f.Checksum.Trusted() }
 	return sealed &&
-		(s.dear || slices.ContainsFunc(s.listing.Files, unsure) || hadModes && !hasModes(s.listing.Files))
+		(s.dear || s.listing.Files.ContainsFunc(unsure) || hadModes && !hasModes(s.listing.Files))
 }
 
 // lastJob reports whether the job that was begun last had a published seal, and if so whether its files had modes.

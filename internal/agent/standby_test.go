@@ -15,7 +15,7 @@ func TestAFolderThatOnlyOneVersionListsNeedOnlyFitTheOther(t *testing.T) {
 	s, serial := &versions{dir: t.TempDir()}, 0
 	publish := func(files ...dataset.File) version {
 		files = append(files, dataset.File{Name: "sub/empty", Version: "1"})
-		j, err := job.New(job.Spec{Peers: 1, Files: files, ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+		j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf(files), ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -39,7 +39,7 @@ func New(layout *dataset.Layout) *Files {
 
 // Note is told what a piece now holds, which may spare Feed from reading it.
 func (f *Files) Note(piece int, data []byte) {
-	if kind := crcs[f.layout.Files[f.layout.Piece(piece).File].Checksum.Kind()]; kind != nil {
+	if kind := crcs[f.layout.Files.At(f.layout.Piece(piece).File).Checksum.Kind()]; kind != nil {
 		value := kind.update(0, data)
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -57,7 +57,7 @@ func (f *Files) Feed(file, from, to int, read func(piece int) ([]byte, error)) (
 	f.mu.Unlock()
 	first, end := f.layout.FilePieces(file)
 	if r.sum == nil {
-		r.sum = Like(f.layout.Files[file].Checksum)
+		r.sum = Like(f.layout.Files.At(file).Checksum)
 	}
 	if from-first < r.fed {
 		mark := (from - first) / markEvery

@@ -36,7 +36,7 @@ func TestADossierCannotWriteItsOwnVerdict(t *testing.T) {
 	must(err)
 	key, err := fleet.LoadKey(fleet.KeyPath(dir, "liar"))
 	must(err)
-	j, err := job.New(job.Spec{Roster: roster.ID(), Peers: 3, Files: []dataset.File{{Size: 1, Version: words}}, ChunkSize: 10000,
+	j, err := job.New(job.Spec{Roster: roster.ID(), Peers: 3, Files: dataset.ListOf([]dataset.File{{Size: 1, Version: words}}), ChunkSize: 10000,
 		Rule: job.Quorum, Declaration: job.Declaration{Byzantine: true, Beta: 0.34, Liars: 0.34, Risk: 1e-9}})
 	must(err)
 	liar := ledger.Notary{Job: j, Keys: make([]ed25519.PublicKey, 3), Self: 2, Key: key}

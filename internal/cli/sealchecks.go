@@ -27,14 +27,14 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	} else if err := source.CheckMirrors(l, func(string) bool { return !allowed.Has(doubt.Mirror) }, "seal a copy with --from"); err != nil {
 		return err
 	}
-	cached := source.Cached(s.source, l.Files, func(string) bool { return !allowed.Has(doubt.Mirror) })
+	cached := source.Cached(s.source, dataset.ListOf(l.Files), func(string) bool { return !allowed.Has(doubt.Mirror) })
 	if err := source.CheckCaches(source.WithOnRetry(ctx, s.retrying), s.source, cached, "seal a copy with --from"); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.WebPage && f.Size > 0 }); i >= 0 {
 		return fmt.Errorf("the vault serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, seal a copy of it with --from", l.Files[i].Object)
 	}
-	switch err := source.Retry(ctx, s.retrying, func() error { return resolve.CheckNoFallback(ctx, s.source, l.Files) }); {
+	switch err := source.Retry(ctx, s.retrying, func() error { return resolve.CheckNoFallback(ctx, s.source, dataset.ListOf(l.Files)) }); {
 	case errors.Is(err, resolve.ErrFallback):
 		return fmt.Errorf("%w; try again later, or if that is the data, seal a copy of it with --from", resolve.ErrFallback)
 	case err != nil:
@@ -49,7 +49,9 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	}
 	// A peer may have missed the seal that left out denied files. It need not ask about them while every seal since has passed this check.
 	s.followsSkip = last.SkipsDenied
-	err = source.Retry(ctx, s.retrying, func() error { return source.CheckNotDenied(ctx, s.source, l.Files, l.Hides, last.Dropped(l.Files)) })
+	err = source.Retry(ctx, s.retrying, func() error {
+		return source.CheckNotDenied(ctx, s.source, dataset.ListOf(l.Files), l.Hides, last.Dropped(l.Files))
+	})
 	if source.Fatal(err) {
 		return fmt.Errorf("%w; to leave such files out of the seal, add --skip-denied-links", err)
 	}

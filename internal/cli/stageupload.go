@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -47,7 +46,7 @@ func (s *stagedGet) mayBeUploading(err error, waited time.Duration) bool {
 // vet refuses a job that lacks the files, or the seal, that this run has found before. A publisher removes those before an upload.
 func (s *stagedGet) vet(j *job.Job, l resolve.Listing) error {
 	h := s.host
-	hasFiles := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Mode.IsRegular() })
+	hasFiles := j.Files.ContainsFunc(func(f dataset.File) bool { return f.Mode.IsRegular() })
 	switch {
 	case h.found.Files && !hasFiles && !s.flags.policy.AllowEmpty:
 		return fmt.Errorf("the files that this run began with are %w; if it is to be empty, give --allow-empty", source.ErrNotFound)
@@ -98,7 +97,7 @@ func (j *stagedJob) servedAgain(ctx context.Context) bool {
 // misfitReplaced reports whether the first file that fails its checksum has got a new version since the first call.
 func (j *stagedJob) misfitReplaced(ctx context.Context) bool {
 	n := j.node.Load()
-	for i, f := range j.resolved.Job.Files {
+	for i, f := range j.resolved.Job.Files.All() {
 		if was := j.misfit.Load(); n != nil && n.FailsChecksum(i) && (was == nil || was.Name == f.Name) {
 			now, err := j.Stat(ctx, f.Name)
 			if err != nil {

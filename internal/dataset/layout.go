@@ -11,7 +11,7 @@ import (
 // A Layout numbers the chunks and pieces of a list of files. No chunk spans two files, and an empty
 // file has no chunk or piece. A Layout never changes once made.
 type Layout struct {
-	Files       []File
+	Files       List
 	ChunkSize   int
 	PieceChunks int // the most chunks in a piece
 
@@ -205,6 +205,9 @@ func (l *Layout) Chunk(chunk int64) Piece {
 	offset := nth/perPiece*int64(l.pieceSize) + within
 	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), int64(l.pieceSize)-within, l.Files[file].Size-offset)), FirstChunk: chunk, Chunks: 1}
 }
+
+// ChunksIn is the number of chunks that a file of some size would be cut into.
+func ChunksIn(size int64, chunkSize int) int64 { return ceilDiv(size, int64(chunkSize)) }
 
 // CountChunks is the number of chunks that files would be cut into.
 func CountChunks(files []File, chunkSize int) (n int64) {

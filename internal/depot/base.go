@@ -15,7 +15,7 @@ import (
 
 // Previous says what a finished copy has under the names of a job's files. The zero value has nothing.
 type Previous struct {
-	files       []dataset.File // the job's
+	files       dataset.List   // the job's
 	sized, same bitset.Set     // those that had the size that they have now, and the version too
 	sizes       map[int]int64  // of the others
 	renamed     map[int]string // the names that some files of packs had
@@ -26,7 +26,7 @@ func (p Previous) Size(file int) (size int64, same bool) {
 	if p.sizes == nil {
 		return 0, false
 	} else if p.sized.Has(file) {
-		return p.files[file].Size, p.same.Has(file)
+		return p.files.Size(file), p.same.Has(file)
 	}
 	return p.sizes[file], false
 }
@@ -36,7 +36,7 @@ func (p Previous) Name(file int) string {
 	if p.sizes == nil {
 		return ""
 	}
-	return cmp.Or(p.renamed[file], p.files[file].Name)
+	return cmp.Or(p.renamed[file], p.files.At(file).Name)
 }
 
 // Shareable reports whether there is a finished copy that all members may see.
@@ -62,7 +62,7 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's
 	}
 	var mu sync.Mutex
-	p, byName := Previous{j.Files, bitset.New(len(j.Files)), bitset.New(len(j.Files)), map[int]int64{}, map[int]string{}}, dataset.NewIndex(j.Files)
+	p, byName := Previous{j.Files, bitset.New(j.Files.Len()), bitset.New(j.Files.Len()), map[int]int64{}, map[int]string{}}, dataset.NewIndex(j.Files)
 	gone := goneFiles{}
 	compare := func(page *decodedPage) {
 		mu.Lock()
@@ -71,16 +71,16 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		for i := range page.files {
 			was := &page.files[i]
 			file, ok := find(was.Name)
-			if j.Rule == job.Seal && j.Layout.HasPacks() && (!ok || !was.Same(j.Files[file])) {
+			if j.Rule == job.Seal && j.Layout.HasPacks() && (!ok || !was.Same(j.Files.At(file))) {
 				gone.add(was)
 			}
 			if !ok || was.Seal {
 				continue
-			} else if was.Size != j.Files[file].Size {
+			} else if was.Size != j.Files.Size(file) {
 				p.sizes[file] = was.Size
 			} else {
 				p.sized.Add(file)
-				p.same.Put(file, was.Same(j.Files[file]))
+				p.same.Put(file, was.Same(j.Files.At(file)))
 			}
 		}
 	}
@@ -90,8 +90,8 @@ func ShareableFiles(out string, j *job.Job) Previous {
 	if old.eachPage(compare) != nil {
 		return Previous{}
 	}
-	for file := 0; file < len(j.Files) && len(gone) > 0 && len(gone) <= mostGone; file++ {
-		f := &j.Files[file]
+	for file := 0; file < j.Files.Len() && len(gone) > 0 && len(gone) <= mostGone; file++ {
+		f := j.Files.Ref(file)
 		if name, ok := gone[goneKey{f.Size, f.Version}]; ok && j.Layout.Packed(file) && !p.same.Has(file) {
 			p.renamed[file] = name
 			p.sized.Add(file)

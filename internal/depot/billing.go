@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"slices"
 	"strings"
 
 	"mete/internal/dataset"
@@ -53,11 +52,11 @@ func (n Night) GoesOn(stored, j *job.Job) bool {
 
 // asRead returns as much of a job as MayBeSameRelease needs, with its files as they would be without --canonical.
 func asRead(j *job.Job) *job.Job {
-	files := slices.Clone(j.Files)
+	files := j.Files.Clone()
 	for file := range files {
 		files[file].Object = job.OwnObject(&files[file], j.OwnTop)
 	}
-	return &job.Job{Spec: job.Spec{Files: files, Selection: j.Selection}}
+	return &job.Job{Spec: job.Spec{Files: dataset.ListOf(files), Selection: j.Selection}}
 }
 
 // Note records the night, for NightOf.
@@ -67,13 +66,13 @@ func (n Night) Note(out string) error {
 
 // SameData reports whether two lists have the same files in the same versions, but for
 // what a seal may change: it names hidden files, and makes links of what was listed as a copy.
-func SameData(a, b []dataset.File) bool {
+func SameData(a, b dataset.List) bool {
 	return listsAll(a, b, dataset.File.Same) && listsAll(b, a, dataset.File.Same)
 }
 
 // MayBeSameData is SameData, but goes by size where two versions cannot be compared. A seal that was
 // made without the vault has versions of its own, and those differ too if its files are recut. --ignore-etags leaves none.
-func MayBeSameData(a, b []dataset.File, recut bool) bool {
+func MayBeSameData(a, b dataset.List, recut bool) bool {
 	same := func(f, g dataset.File) bool { return mayBeSameFile(f, g, recut) }
 	return listsAll(a, b, same) && listsAll(b, a, same)
 }
@@ -86,12 +85,12 @@ func mayBeSameFile(f, g dataset.File, recut bool) bool {
 
 // MayBeSameRelease is MayBeSameData for a job and the files of the selection that has this ID.
 // If the job had another selection, only the files that both have are compared, and there must be some.
-func MayBeSameRelease(j *job.Job, files []dataset.File, selection string, recut bool) bool {
+func MayBeSameRelease(j *job.Job, files dataset.List, selection string, recut bool) bool {
 	if same := MayBeSameData(j.Files, files, recut); same || string(j.Selection) == selection {
 		return same
 	}
 	shared := false
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		if now, ok := dataset.Find(files, f.Name); ok && !f.Seal && f.Size > 0 {
 			if shared = true; !mayBeSameFile(f, now, recut) {
 				return false
@@ -101,8 +100,8 @@ func MayBeSameRelease(j *job.Job, files []dataset.File, selection string, recut 
 	return shared
 }
 
-func listsAll(files, others []dataset.File, same func(f, g dataset.File) bool) bool {
-	return !slices.ContainsFunc(others, func(f dataset.File) bool {
+func listsAll(files, others dataset.List, same func(f, g dataset.File) bool) bool {
+	return !others.ContainsFunc(func(f dataset.File) bool {
 		now, ok := dataset.Find(files, f.Name)
 		if f.Seal || f.Size == 0 || dataset.Follow(files, f.Name) != f.Name {
 			return false

@@ -13,7 +13,7 @@ import (
 
 func TestASpotCheckOfALargeChunkIsKept(t *testing.T) {
 	const size = 9 << 20
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: size}}, ChunkSize: size, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Size: size}}), ChunkSize: size, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	if err != nil {
 		t.Fatal(err)
 	}

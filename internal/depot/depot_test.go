@@ -16,7 +16,7 @@ import (
 
 // open returns a job of one piece, in four chunks of a byte, and its store on this disk.
 func open(t *testing.T, disk disk.FS) (*job.Job, *store.Store, *store.Recovered) {
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 4}}, ChunkSize: 1, PieceChunks: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Size: 4}}), ChunkSize: 1, PieceChunks: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,7 +32,7 @@ func TestAKillKeepsTheGapsOfADraftAndNoneOfItsGuesses(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 4, Rule: job.Crash, Files: []dataset.File{{Size: 80, Version: "1"}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 4, Rule: job.Crash, Files: dataset.ListOf([]dataset.File{{Size: 80, Version: "1"}})})
 	must(err)
 	j.SealPages = make([]dataset.Hash, 1)
 	dir := t.TempDir()

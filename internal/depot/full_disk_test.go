@@ -32,7 +32,7 @@ type buyer struct {
 func newBuyer(t *testing.T, files, size int) *buyer {
 	spec := job.Spec{Peers: 1, ChunkSize: 1000, PieceChunks: 8, Rule: job.Direct, Packed: true}
 	for n := range files {
-		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("d%d/%02d", n/4, n), Size: int64(size), Version: "1"})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprintf("d%d/%02d", n/4, n), Size: int64(size), Version: "1"}))
 	}
 	j, err := job.New(spec)
 	if err != nil {
@@ -119,7 +119,7 @@ func (b *buyer) checkFacts() {
 	})
 	for piece := range b.saved {
 		for e := range b.job.Layout.Extents(piece) {
-			if name := b.job.Files[e.File].Name; !named[name].Cover(e.Offset, e.Offset+int64(e.Size)) {
+			if name := b.job.Files.At(e.File).Name; !named[name].Cover(e.Offset, e.Offset+int64(e.Size)) {
 				b.Fatalf("piece %d was reported as saved, but no fact names its part of %s (%v)", piece, name, err)
 			}
 		}

@@ -66,15 +66,15 @@ func recordsAlike(out string, j *job.Job, same func(a, b dataset.File) bool) boo
 
 // lists reports whether the record has the files of a job.
 func (r *Outline) lists(j *job.Job, same func(a, b dataset.File) bool) bool {
-	return r.Count == len(j.Files) && !r.mayHavePage(func(p *decodedPage) bool {
-		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], same)
+	return r.Count == j.Files.Len() && !r.mayHavePage(func(p *decodedPage) bool {
+		return !slices.EqualFunc(p.files, slices.Collect(j.Files.Between(p.first, min(p.first+len(p.files), j.Files.Len()))), same)
 	})
 }
 
 // HasUnreadableFile reports whether this user may not read some file of a copy. Serving in place would
 // fail on that file, whereas a job with a store of its own fetches it again.
 func HasUnreadableFile(out string, j *job.Job) bool {
-	return slices.ContainsFunc(j.Files, func(f dataset.File) bool {
+	return j.Files.ContainsFunc(func(f dataset.File) bool {
 		if f.Seal || f.Size == 0 {
 			return false
 		}

@@ -14,7 +14,7 @@ import (
 
 // claiming returns the depot of a pack of the files a and b. Its disk has these bytes for a, and the import has said that they are "aaa".
 func claiming(t *testing.T, onDisk string, begun bool) (*Depot, []dataset.Hash) {
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 4, PieceChunks: 64, Rule: job.Crash, Packed: true, Files: []dataset.File{{Name: "a", Size: 3}, {Name: "b", Size: 2}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 4, PieceChunks: 64, Rule: job.Crash, Packed: true, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 3}, {Name: "b", Size: 2}})})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 
 // The core drops a damaged piece before it stores another. A mend from another copy on the disk does not.
 func TestARecoveredPieceThatIsMendedInPlaceIsCalledSaved(t *testing.T) {
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 8}}, ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Size: 8}}), ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,7 +32,7 @@ func ReadOutline(out string) (*Outline, error) {
 	header, current, err := decodeHeader(past.Meta)
 	if !current {
 		header, err = importRecord(past.Meta)
-		r.Count = len(header.Files)
+		r.Count = header.Files.Len()
 	} else if err == nil {
 		r.Count, err = r.pages.count()
 	}
@@ -55,10 +55,10 @@ func (r *Outline) EachRun(visit func([]dataset.File)) {
 
 // DiffersFrom reports true only if some file of the job has another name, size or version than the one at its place in a list, or if the record is damaged.
 // It stops at the first such file, and leaves out the seal.
-func (r *Outline) DiffersFrom(files []dataset.File) bool {
+func (r *Outline) DiffersFrom(files dataset.List) bool {
 	return r.mayHavePage(func(p *decodedPage) bool {
 		for n, was := range p.files {
-			if at := p.first + n; !was.Seal && (at >= len(files) || was.Name != files[at].Name || was.Size != files[at].Size || was.Version != files[at].Version) {
+			if at := p.first + n; !was.Seal && (at >= files.Len() || was.Name != files.At(at).Name || was.Size != files.Size(at) || was.Version != files.At(at).Version) {
 				return true
 			}
 		}
@@ -92,10 +92,10 @@ func (r *Outline) mayHavePage(wanted func(*decodedPage) bool) bool {
 }
 
 func (r *Outline) eachPage(visit func(*decodedPage)) error {
-	if r.Files == nil {
+	if r.Files.Len() == 0 {
 		return r.pages.eachPage(visit)
 	}
-	all := &decodedPage{files: r.Files}
+	all := &decodedPage{files: r.Files.Slice()}
 	visit(all)
 	return all.err
 }

@@ -75,7 +75,7 @@ func (d *Depot) membersIn(folder string, piece int, partials []partial, chunks m
 		for e := range r.ranges(d.job) {
 			if r.members == "" || chunks[e.At] != nil {
 				continue
-			} else if f, err := disk.OpenPlain(disk.Join(folder, d.job.Files[e.File].Name), int64(e.Size)); err == nil {
+			} else if f, err := disk.OpenPlain(disk.Join(folder, d.job.Files.At(e.File).Name), int64(e.Size)); err == nil {
 				if data == nil {
 					data = make([]byte, d.job.Layout.Piece(piece).Size)
 				}
@@ -91,7 +91,7 @@ func (d *Depot) membersIn(folder string, piece int, partials []partial, chunks m
 func (d *Depot) KeptBytes() map[int]int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	kept, counted := map[int]int{}, bitset.New(len(d.job.Files)) // several runs may have recorded a file
+	kept, counted := map[int]int{}, bitset.New(d.job.Files.Len()) // several runs may have recorded a file
 	for piece, partials := range d.partials {
 		for _, r := range partials {
 			for e := range r.ranges(d.job) {

@@ -21,7 +21,7 @@ func TestFilesOfAPackThatArriveOutOfOrderAreNotPaidForTwice(t *testing.T) {
 		}
 	}
 	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 4, PieceChunks: 64, Rule: job.Crash, Packed: true,
-		Files: []dataset.File{{Name: "a", Size: 3}, {Name: "b", Size: 9}, {Name: "c", Size: 2}, {Name: "d", Size: 5}}})
+		Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 3}, {Name: "b", Size: 9}, {Name: "c", Size: 2}, {Name: "d", Size: 5}})})
 	if must(err); j.Layout.Pieces() != 1 {
 		t.Fatalf("the files make %d pieces", j.Layout.Pieces())
 	}
@@ -56,7 +56,7 @@ func TestFilesOfAPackThatArriveOutOfOrderAreNotPaidForTwice(t *testing.T) {
 			r = d.Begin(0)
 			gaps := ""
 			for gap := range d.Gaps(r) {
-				gaps += fmt.Sprintf("%s %d+%d, ", j.Files[gap.File].Name, gap.Offset, gap.Size)
+				gaps += fmt.Sprintf("%s %d+%d, ", j.Files.At(gap.File).Name, gap.Offset, gap.Size)
 			}
 			if string(r.Data) != step.kept || gaps != step.gaps {
 				t.Errorf("%s kept %q, and leaves %sto be read", way, r.Data, gaps)

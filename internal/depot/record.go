@@ -63,7 +63,7 @@ func ReadPast(out string) (Past, error) {
 	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
-	background.MakeRoom(len(spec.Files) * 32) // for the layout, and what is derived from the journal
+	background.MakeRoom(spec.Files.Len() * 32) // for the layout, and what is derived from the journal
 	j, err := job.New(spec.Spec)
 	if err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,7 +28,7 @@ type recordHeader struct {
 
 func encodeHeader(spec job.Spec, host string) ([]byte, error) {
 	h := recordHeader{spec, host, dataset.QuickSum(spec.Files), true}
-	h.Files = nil
+	h.Files = dataset.List{}
 	text, err := json.Marshal(h)
 	return append([]byte(recordMagic), text...), err
 }
@@ -37,13 +36,14 @@ func encodeHeader(spec job.Spec, host string) ([]byte, error) {
 const filesPerPage = 2048
 
 // filePages are the state.Pages of a record.
-type filePages []dataset.File
+type filePages dataset.List
 
-func (p filePages) Pages() int { return len(p)/filesPerPage + 1 }
+func (p filePages) Pages() int { return dataset.List(p).Len()/filesPerPage + 1 }
 
 func (p filePages) EncodedPage(n int) []byte {
-	page := bytes.NewBuffer(binary.AppendUvarint(nil, uint64(len(p))))
-	_ = spool.Write(page, (*dataset.File).Fields, slices.Values(p[n*filesPerPage:min((n+1)*filesPerPage, len(p))])) // memory takes every write
+	files := dataset.List(p)
+	page := bytes.NewBuffer(binary.AppendUvarint(nil, uint64(files.Len())))
+	_ = spool.Write(page, (*dataset.File).Fields, files.Between(n*filesPerPage, min((n+1)*filesPerPage, files.Len()))) // memory takes every write
 	return page.Bytes()
 }
 
@@ -63,53 +63,43 @@ func (e encodedFiles) count() (int, error) {
 }
 
 // decode returns the files, if they have this sum. If the process has such a list already, that is the result, and no page is decoded.
-func (e encodedFiles) decode(sum xxh3.Uint128) ([]dataset.File, error) {
+func (e encodedFiles) decode(sum xxh3.Uint128) (dataset.List, error) {
 	count, err := e.count()
 	if err != nil {
-		return nil, err
+		return dataset.List{}, err
 	}
 	for _, files := range dataset.Shared() {
 		if len(files) == count && dataset.QuickSum(files) == sum {
 			return files, nil
 		}
 	}
-	list := dataset.NewList(count)[:count]
-	err = e.eachPage(func(p *decodedPage) {
-		if p.collector == nil {
-			p.collector = dataset.NewCollector(count)
+	packer := dataset.NewPacker(count)
+	for p := range background.Ahead(len(e), e.decodePage) {
+		if p.err != nil {
+			return dataset.List{}, spool.ErrDamaged
 		}
-		for i := range p.files {
-			p.collector.Compact(&p.files[i])
+		for _, f := range p.files {
+			packer.Add(f)
 		}
-		copy(list[p.first:], p.files)
-	})
-	if err != nil || dataset.QuickSum(list) != sum {
-		return nil, spool.ErrDamaged
+	}
+	list := packer.List()
+	if list.Len() != count || dataset.QuickSum(list) != sum {
+		return dataset.List{}, spool.ErrDamaged
 	}
 	return list, nil
 }
 
 // A decodedPage is used again for later pages.
 type decodedPage struct {
-	first     int // its place in the list
-	files     []dataset.File
-	collector *dataset.Collector
-	err       error
+	first int // its place in the list
+	files []dataset.File
+	err   error
 }
 
 // eachPage calls visit for each page, from several goroutines, until it sets a page's err.
 func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
 	decode := func(n int, p decodedPage) decodedPage {
-		page := bytes.NewReader(e[n])
-		_, _ = binary.ReadUvarint(page) // the count, which the first page has given
-		p.first, p.files = n*filesPerPage, p.files[:0]
-		p.err = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error {
-			if p.files = append(p.files, f); len(p.files) > filesPerPage {
-				return spool.ErrDamaged
-			}
-			return nil
-		})
-		if p.err == nil {
+		if p = e.decodePage(n, p); p.err == nil {
 			visit(&p)
 		}
 		return p
@@ -125,6 +115,20 @@ func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
 		}
 	}
 	return nil
+}
+
+// decodePage returns a page, in the memory of a spare one.
+func (e encodedFiles) decodePage(n int, p decodedPage) decodedPage {
+	page := bytes.NewReader(e[n])
+	_, _ = binary.ReadUvarint(page) // the count, which the first page has given
+	p.first, p.files = n*filesPerPage, p.files[:0]
+	p.err = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error {
+		if p.files = append(p.files, f); len(p.files) > filesPerPage {
+			return spool.ErrDamaged
+		}
+		return nil
+	})
+	return p
 }
 
 // decodeHeader reports whether a record is in this release's format, and if so returns all of it but the files.
@@ -160,7 +164,7 @@ func importRecord(record []byte) (recordHeader, error) {
 	}
 	err := json.Unmarshal(bytes.Trim(record, "[]"), &old)
 	old.Raw.Restore(old.Files)
-	old.Spec.Files = old.Files
+	old.Spec.Files = dataset.ListOf([]dataset.File(old.Files))
 	old.OldPlaces = !old.RootsByFile && old.Rule.Signed() && len(old.Files) > 1
 	return old.recordHeader, err
 }

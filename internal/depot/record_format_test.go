@@ -12,23 +12,23 @@ import (
 func TestARecordSharesAListOnlyIfThatIsEqual(t *testing.T) {
 	reread := func(files []dataset.File) []dataset.File {
 		var pages encodedFiles
-		for n := range filePages(files).Pages() {
-			pages.AppendPage(filePages(files).EncodedPage(n))
+		for n := range filePages(dataset.ListOf(files)).Pages() {
+			pages.AppendPage(filePages(dataset.ListOf(files)).EncodedPage(n))
 		}
 		got, err := pages.decode(dataset.QuickSum(files))
-		if err != nil || !slices.Equal(got, files) {
+		if err != nil || !slices.Equal(got.Slice(), files) {
 			t.Fatalf("the record gave another list: %v", err)
 		}
-		if _, err := pages.decode(dataset.QuickSum(nil)); err == nil {
+		if _, err := pages.decode(dataset.QuickSum(dataset.List{})); err == nil {
 			t.Error("pages were accepted under another record's header")
 		}
-		return got
+		return got.Slice()
 	}
 	tonight := make([]dataset.File, 5*filesPerPage+1)
 	for i := range tonight {
 		tonight[i] = dataset.File{Name: fmt.Sprintf("%05d", i), Version: fmt.Sprint(i)}
 	}
-	layout := &dataset.Layout{Files: tonight}
+	layout := &dataset.Layout{Files: dataset.ListOf(tonight)}
 	defer runtime.KeepAlive(layout)
 	dataset.Share(layout)
 	earlier := slices.Clone(tonight)

@@ -19,7 +19,7 @@ func manyFilesJob(t *testing.T, modTime int64) *job.Job {
 	spec := job.Spec{Peers: 1, ChunkSize: 100, Rule: job.Crash}
 	for n := range 2*filesPerPage + 1 {
 		name := fmt.Sprintf("%05d", n)
-		spec.Files = append(spec.Files, dataset.File{Name: name, Size: 1, Object: "/\xff/" + name, Version: fmt.Sprintf("%x", sha256.Sum256([]byte(name))), ModTime: modTime})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: name, Size: 1, Object: "/\xff/" + name, Version: fmt.Sprintf("%x", sha256.Sum256([]byte(name))), ModTime: modTime}))
 	}
 	j, err := job.Guarded(spec)
 	if err != nil {
@@ -65,7 +65,7 @@ func TestARecordIsWholeOrRefused(t *testing.T) {
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if past, err := ReadPast(out); c.whole && (err != nil || !slices.Equal(past.Job.Files, j.Files)) || !c.whole && !errors.Is(err, ErrBadRecord) {
+		if past, err := ReadPast(out); c.whole && (err != nil || !slices.Equal(past.Job.Files.Slice(), j.Files.Slice())) || !c.whole && !errors.Is(err, ErrBadRecord) {
 			t.Errorf("%s: %v", name, err)
 		}
 		record(t, out, j)
@@ -83,7 +83,7 @@ func TestOtherTimesMakeTheSameJobAndReachItsRecord(t *testing.T) {
 	}
 	record(t, out, was)
 	record(t, out, is)
-	if past, err := ReadPast(out); err != nil || !slices.Equal(past.Job.Files, is.Files) {
+	if past, err := ReadPast(out); err != nil || !slices.Equal(past.Job.Files.Slice(), is.Files.Slice()) {
 		t.Errorf("the record has other files: %v", err)
 	}
 }
@@ -91,7 +91,7 @@ func TestOtherTimesMakeTheSameJobAndReachItsRecord(t *testing.T) {
 func TestANoteOfSumsFromAnEarlierReleaseStillCounts(t *testing.T) {
 	t.Parallel()
 	out := filepath.Join(t.TempDir(), "out")
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 100, Rule: job.Crash, Files: []dataset.File{{Name: "a", Size: 1, Version: "\xff"}, {Name: "b", Size: 1, Version: "1"}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 100, Rule: job.Crash, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 1, Version: "\xff"}, {Name: "b", Size: 1, Version: "1"}})})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +101,7 @@ func TestANoteOfSumsFromAnEarlierReleaseStillCounts(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, form := range []string{"old", "new"} {
-		if got, err := WithHeardSums(j, out); err != nil || got.Files[0].Checksum.Sum() != "01020304" || !got.Spoilt[1] || j.Files[0].Checksum.Known() {
+		if got, err := WithHeardSums(j, out); err != nil || got.Files.At(0).Checksum.Sum() != "01020304" || !got.Spoilt[1] || j.Files.At(0).Checksum.Known() {
 			t.Fatalf("the %s form gives %+v: %v", form, got, err)
 		}
 		if err := EditSums(out, func(n *NotedSum) bool { return n.Dropped == (n.Name == "b") }); err != nil {

@@ -29,7 +29,7 @@ func HasWeakSum(f dataset.File) bool {
 // WeakSums returns those of a job.
 func WeakSums(j *job.Job) HeardSums {
 	h := HeardSums{j.ID, map[int]dataset.Checksum{}}
-	for n, f := range j.Files {
+	for n, f := range j.Files.All() {
 		if HasWeakSum(f) {
 			h.Sums[n] = f.Checksum
 		}
@@ -41,7 +41,7 @@ func WeakSums(j *job.Job) HeardSums {
 func (h HeardSums) NewTo(j *job.Job) map[int]dataset.Checksum {
 	sums := maps.Clone(h.Sums)
 	maps.DeleteFunc(sums, func(n int, sum dataset.Checksum) bool {
-		return h.Job != j.ID || n < 0 || n >= len(j.Files) || j.Files[n].Checksum.Known() || !sum.Known() || sum.Trusted() || sum.Presumed()
+		return h.Job != j.ID || n < 0 || n >= j.Files.Len() || j.Files.At(n).Checksum.Known() || !sum.Known() || sum.Trusted() || sum.Presumed()
 	})
 	return sums
 }

@@ -2,6 +2,7 @@ package depot
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"iter"
@@ -111,21 +112,20 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 	if err != nil || len(j.SealPages) > 0 && !KeepsSums(j) {
 		return j, err
 	}
-	spec, spoilt := j.Spec, map[int]bool{}
+	spec, spoilt, sums := j.Spec, map[int]bool{}, map[int]dataset.Checksum{}
 	var remembered []int
 	for n, was := range noted {
-		switch f := j.Files[n]; {
+		switch f := j.Files.At(n); {
 		case was.FailedAs(f):
 			spoilt[n] = true
 		case was.Same(f) && !f.Checksum.Known() && (KeepsSums(j) || was.Checksum.Algorithm() == dataset.VaultSHA256):
-			if remembered = append(remembered, n); len(remembered) == 1 {
-				spec.Files = slices.Clone(spec.Files)
-			}
-			spec.Files[n].Checksum = was.Checksum
+			remembered, sums[n] = append(remembered, n), was.Checksum
 		}
 	}
 	if len(spoilt)+len(remembered) == 0 {
 		return j, nil
+	} else if len(sums) > 0 {
+		spec.Files = spec.Files.Changed(func(n int, f *dataset.File) { f.Checksum = cmp.Or(sums[n], f.Checksum) })
 	}
 	if j, err = job.New(spec); err == nil {
 		j.Spoilt, j.Remembered = spoilt, remembered
@@ -136,7 +136,7 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 // NoteSums replaces the note with the job's weak checksums, the fresh ones, and an entry for each of its Spoilt files.
 func NoteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 	return replaceSums(home, func(_ []byte, yield func(NotedSum) bool) {
-		for n, f := range j.Files {
+		for n, f := range j.Files.All() {
 			sum, isFresh := fresh[n]
 			if isFresh {
 				f.Checksum = sum

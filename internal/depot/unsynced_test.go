@@ -18,7 +18,7 @@ func TestWhatWasJottedOutlastsAKillBeforeAnySync(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 4, Rule: job.Crash, Files: []dataset.File{{Size: 240, Version: "1"}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 4, Rule: job.Crash, Files: dataset.ListOf([]dataset.File{{Size: 240, Version: "1"}})})
 	must(err)
 	// open returns a depot on a copy of a folder, as a kill would leave that.
 	open := func(from string) (*Depot, string) {

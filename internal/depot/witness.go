@@ -94,7 +94,7 @@ func (d *Depot) Close() error {
 func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 	j, w := d.job, &d.witness
 	why, marks := w.common, d.Marks()
-	hashed := j.Files[file].Checksum.Trusted()
+	hashed := j.Files.At(file).Checksum.Trusted()
 	why.Kind, why.At, why.Exposed = kind, at, marks.Exposed
 	why.ExactReads = j.Declaration.ExactReads
 	why.Guarded = !j.Unguarded(file) && !(j.LeftToReader(file) && why.Seal == 0)
@@ -102,7 +102,7 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 		why.Reader = w.terms.Self
 	}
 	if kind != facts.Read {
-		guessed := hashed && marks.Guessed.Has(j.Files[file].Name)
+		guessed := hashed && marks.Guessed.Has(j.Files.At(file).Name)
 		why.Mirrored, why.Forgeable = (j.Mirrored || guessed) && hashed && why.Seal == 0, j.HasherOf(file).Kind == job.XXH3
 		why.Rostered = facts.Credulous(j) && !facts.TakesAnyWord(j) && !marks.Open
 		why.Forgeable = why.Forgeable || kind == facts.Told && !why.Rostered
@@ -137,7 +137,7 @@ func (d *Depot) kindOf(why step.Evidence) facts.Kind {
 func (d *Depot) testify(piece int, kind facts.Kind, at int64, root func(nth int) dataset.Hash) {
 	nth := 0
 	for e := range d.job.Layout.Extents(piece) {
-		f := &d.job.Files[e.File]
+		f := d.job.Files.Ref(e.File)
 		if !f.Seal && !d.isProven(e.File) && (kind != facts.Summed || f.Checksum.Known() && !d.job.LeftToReader(e.File)) {
 			fact := d.factAbout(grounds{e.File, kind, at, d.Marks()})
 			fact.Off, fact.Len, fact.Hash = e.Offset, int64(e.Size), root(nth)
@@ -164,7 +164,7 @@ type template struct {
 func (d *Depot) factAbout(g grounds) facts.Fact {
 	last := d.witness.last.Load()
 	if last == nil || last.grounds != g {
-		last = &template{g, facts.Fact{File: facts.Key(d.job.Files[g.file]), Hasher: d.job.HasherOf(g.file), Why: d.evidence(g.kind, g.file, g.at)}}
+		last = &template{g, facts.Fact{File: facts.Key(d.job.Files.At(g.file)), Hasher: d.job.HasherOf(g.file), Why: d.evidence(g.kind, g.file, g.at)}}
 		d.witness.last.Store(last)
 	}
 	return last.Fact
@@ -229,7 +229,7 @@ func (d *Depot) keepRootsFor(piece int, has facts.Kind, members MemberRoots) {
 	}
 	more := has == 0 && d.job.Rule != job.Direct
 	for e := range d.job.Layout.Extents(piece) {
-		more = more || has != facts.Summed && d.job.Rule != job.Seal && d.job.Files[e.File].Checksum.Known()
+		more = more || has != facts.Summed && d.job.Rule != job.Seal && d.job.Files.At(e.File).Checksum.Known()
 	}
 	w := &d.witness
 	w.mu.Lock()
@@ -292,10 +292,10 @@ func (d *Depot) membersOf(piece int, root dataset.Hash) (members MemberRoots, kn
 
 // witnessRead adds and returns the fact that the vault gave this peer data, which lies at an offset in a file. root is its root, or zero if that is not known.
 func (d *Depot) witnessRead(file int, offset int64, data []byte, root dataset.Hash, partial, twice bool) []facts.Fact {
-	if d.witness.log == nil || len(data) == 0 || d.job.Files[file].Seal {
+	if d.witness.log == nil || len(data) == 0 || d.job.Files.At(file).Seal {
 		return nil
 	}
-	f := facts.Fact{File: facts.Key(d.job.Files[file]), Off: offset, Len: int64(len(data)), Hasher: d.job.HasherOf(file), Hash: root, Why: d.evidence(facts.Read, file, d.witness.log.Now())}
+	f := facts.Fact{File: facts.Key(d.job.Files.At(file)), Off: offset, Len: int64(len(data)), Hasher: d.job.HasherOf(file), Hash: root, Why: d.evidence(facts.Read, file, d.witness.log.Now())}
 	f.Why.Partial, f.Why.Twice = partial, twice
 	f.Why.Unpinned = f.Why.Seal != 0 // under a seal only the table says which version a read was of
 	if root == (dataset.Hash{}) || f.Hasher.Kind == job.XXH3 {
@@ -355,7 +355,7 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte, root dataset.Hash) (reads [
 		}
 		reads = append(reads, d.witnessServed(r, e, 0, e.Size, data, root, false, e.twice)...)
 		// The kept chunks' facts may have no hash. The weakest kind of fact lets that lead to them, should the file be renamed.
-		if f := d.job.Files[e.File]; e.resumed && !r.unproved && w.common.Seal == 0 && facts.Proves(f.Checksum) {
+		if f := d.job.Files.At(e.File); e.resumed && !r.unproved && w.common.Seal == 0 && facts.Proves(f.Checksum) {
 			why := d.evidence(facts.Told, e.File, w.log.Now())
 			why.Guessed, why.Forgeable = true, true
 			_ = w.log.Add(facts.Fact{File: facts.Key(f), Off: e.Offset, Len: int64(e.Size), Hasher: d.job.HasherOf(e.File), Hash: root, Why: why}) // the next sync tells
@@ -376,7 +376,7 @@ func (d *Depot) flushFacts() {
 
 // NoteSummed records that a file has matched a checksum that an earlier job had for it, with these roots.
 func (d *Depot) NoteSummed(file int, sum dataset.Checksum, roots map[int]dataset.Hash) {
-	key := facts.Key(d.job.Files[file])
+	key := facts.Key(d.job.Files.At(file))
 	key.Checksum = sum
 	for piece, root := range roots {
 		e := d.job.Layout.Extent(file, piece)
@@ -402,7 +402,7 @@ func (d *Depot) Retract(e step.Retract) {
 
 // RetractFile takes back what is known of one of the job's files. It does not wait for the disk.
 func (d *Depot) RetractFile(why facts.Reason, file int) {
-	d.retract(facts.Retraction{Why: why, File: facts.Key(d.job.Files[file])})
+	d.retract(facts.Retraction{Why: why, File: facts.Key(d.job.Files.At(file))})
 }
 
 func (d *Depot) retractPieces(why facts.Reason, from, to int) {
@@ -416,7 +416,7 @@ func (d *Depot) retractPieces(why facts.Reason, from, to int) {
 			_, end := layout.FilePieces(e.File)
 			piece = min(end, to) - 1
 			last := layout.Extent(e.File, piece)
-			d.retract(facts.Retraction{Why: why, File: facts.Key(d.job.Files[e.File]), Off: e.Offset, Len: last.Offset + int64(last.Size) - e.Offset})
+			d.retract(facts.Retraction{Why: why, File: facts.Key(d.job.Files.At(e.File)), Off: e.Offset, Len: last.Offset + int64(last.Size) - e.Offset})
 		}
 	}
 }

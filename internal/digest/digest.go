@@ -33,21 +33,22 @@ func NewHash() hash.Hash { return blake3.New(len(Sum{}), nil) }
 func Covers(f dataset.File) bool { return !f.Seal && f.Mode.IsRegular() }
 
 // Of returns a dataset's digest. It asks sum for that of each file that it Covers.
-func Of(files []dataset.File, sum func(file int) Sum) Sum {
-	covered := make([]int, 0, len(files))
-	for i, f := range files {
+func Of[L dataset.Listed](listed L, sum func(file int) Sum) Sum {
+	files := dataset.ListOf(listed)
+	covered := make([]int, 0, files.Len())
+	for i, f := range files.All() {
 		if Covers(f) {
 			covered = append(covered, i)
 		}
 	}
-	if len(covered) == 1 && files[covered[0]].Name == "" {
+	if len(covered) == 1 && files.At(covered[0]).Name == "" {
 		return sum(covered[0])
 	}
-	slices.SortFunc(covered, func(a, b int) int { return strings.Compare(files[a].Name, files[b].Name) })
+	slices.SortFunc(covered, func(a, b int) int { return strings.Compare(files.At(a).Name, files.At(b).Name) })
 	h := NewHash()
 	dataset.WriteInBatches(h, covered, func(lines []byte, batch []int) []byte {
 		for _, file := range batch {
-			lines = appendLine(lines, sum(file), "./"+files[file].Name)
+			lines = appendLine(lines, sum(file), "./"+files.At(file).Name)
 		}
 		return lines
 	})

@@ -14,7 +14,7 @@ import (
 // alter returns the night's job with a change that leaves its ID as it is.
 func (n night) alter(t *testing.T, change func(*job.Spec)) *job.Job {
 	spec := n.job.Spec
-	spec.Files = slices.Clone(spec.Files)
+	spec.Files = dataset.ListOf(spec.Files.Clone())
 	change(&spec)
 	j, err := job.New(spec)
 	if err != nil || j.ID != n.job.ID {
@@ -27,9 +27,9 @@ func (n night) alter(t *testing.T, change func(*job.Spec)) *job.Job {
 func TestAnAlteredJobFramesNobody(t *testing.T) {
 	n := newNight(t, 0, "")
 	spec := n.job.Spec
-	spec.Files, spec.Packed, spec.PackChunks = nil, true, 4
+	spec.Files, spec.Packed, spec.PackChunks = dataset.List{}, true, 4
 	for i, size := range append(slices.Repeat([]int64{3}, 8), 40, 40) {
-		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprint("f", i), Size: size, Object: fmt.Sprint("/f", i), Version: "1"})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprint("f", i), Size: size, Object: fmt.Sprint("/f", i), Version: "1"}))
 	}
 	var err error
 	if n.job, err = job.New(spec); err != nil {
@@ -39,7 +39,7 @@ func TestAnAlteredJobFramesNobody(t *testing.T) {
 		notary.Job = n.job
 	}
 	altered := n.job
-	for _, f := range spec.Files {
+	for f := range spec.Files.Values() {
 		if j := n.alter(t, func(s *job.Spec) { s.Marker = f.Name }); j.Layout.Pieces() == n.job.Layout.Pieces()+1 {
 			altered = j
 		}
@@ -57,7 +57,7 @@ func TestAnAlteredJobFramesNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
+	court := Court{Roster: n.roster, Vault: vault(n.job.Files.Slice())}
 	if verdict, err := court.Check(t.Context(), path); err == nil {
 		t.Errorf("the court finds that %s", verdict)
 	}
@@ -70,8 +70,8 @@ func TestOnlyTheVaultSaysWhetherAnETagIsAnMtime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dated := n.alter(t, func(s *job.Spec) { s.Files[0].Dated = true })
-	court := Court{Roster: n.roster, Vault: vault(dated.Files)}
+	dated := n.alter(t, func(s *job.Spec) { s.Files.Slice()[0].Dated = true })
+	court := Court{Roster: n.roster, Vault: vault(dated.Files.Slice())}
 	if verdict, err := court.Check(t.Context(), path); err == nil || !strings.Contains(err.Error(), "--trust-mtime") {
 		t.Errorf("the court says %q, %v", verdict, err)
 	}

@@ -29,7 +29,7 @@ type vault []dataset.File
 
 func (v vault) List(context.Context) (source.Listing, error) { return source.Listing{Files: v}, nil }
 func (v vault) Stat(_ context.Context, name string) (dataset.File, error) {
-	if f, ok := dataset.Find(v, name); ok {
+	if f, ok := dataset.Find([]dataset.File(v), name); ok {
 		return f, nil
 	}
 	return dataset.File{}, source.ErrNotFound
@@ -61,9 +61,9 @@ func newNight(t *testing.T, emptyFiles int, seed string) night {
 	spec := job.Spec{Roster: n.roster.ID(), Peers: 3, ChunkSize: 10, PieceChunks: 4, Rule: job.Quorum, Seed: seed,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.4, Liars: 0.4, Risk: 1e-9}}
 	for i := range emptyFiles {
-		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("empty%06d", i), Version: "1"})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprintf("empty%06d", i), Version: "1"}))
 	}
-	spec.Files = append(spec.Files, dataset.File{Name: "full", Size: int64(len(truth)), Object: "/full", Version: "1"})
+	spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: "full", Size: int64(len(truth)), Object: "/full", Version: "1"}))
 	var err error
 	if n.job, err = job.New(spec); err != nil {
 		t.Fatal(err)
@@ -88,7 +88,7 @@ func (n night) claim(data []byte) wire.Claims {
 func TestCheck(t *testing.T) {
 	n, forged := newNight(t, 1, ""), slices.Clone(truth)
 	forged[25]++
-	framing, files := n.charge(truth, forged), n.job.Files
+	framing, files := n.charge(truth, forged), n.job.Files.Slice()
 	for _, c := range []struct {
 		name, accused string
 		evidence      *wire.Evidence
@@ -125,7 +125,7 @@ func TestCheck(t *testing.T) {
 func TestADossierProvesThoughAPathOrAnETagIsNotUTF8(t *testing.T) {
 	for _, words := range [][2]string{{"/caf\xe9/full", "1"}, {"/full", "\xe9"}} {
 		n := newNight(t, 1, "")
-		n.job.Files[1].Object, n.job.Files[1].Version = words[0], words[1]
+		n.job.Files.Slice()[1].Object, n.job.Files.Slice()[1].Version = words[0], words[1]
 		odd, err := job.New(n.job.Spec)
 		if err != nil {
 			t.Fatal(err)
@@ -135,7 +135,7 @@ func TestADossierProvesThoughAPathOrAnETagIsNotUTF8(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
+		court := Court{Roster: n.roster, Vault: vault(n.job.Files.Slice())}
 		if _, err := court.Check(t.Context(), path); err != nil {
 			t.Errorf("%q: %v", words, err)
 		}
@@ -149,7 +149,7 @@ func TestAnotherRosterIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.roster.Seed = "another"
-	court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
+	court := Court{Roster: n.roster, Vault: vault(n.job.Files.Slice())}
 	if _, err := court.Check(t.Context(), path); err == nil || !strings.Contains(err.Error(), "another roster") {
 		t.Errorf("with another seed: %v", err)
 	}
@@ -187,7 +187,7 @@ func TestAChangedFileProvesNoCharge(t *testing.T) {
 		{"1", other, false, "neither as ann said"},
 	} {
 		n := newNight(t, 0, "")
-		n.job.Files[0].Version = c.version
+		n.job.Files.Slice()[0].Version = c.version
 		changed, err := job.New(n.job.Spec)
 		if err != nil {
 			t.Fatal(err)
@@ -197,7 +197,7 @@ func TestAChangedFileProvesNoCharge(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		court := Court{Roster: n.roster, Vault: vault(n.job.Files), TrustMtime: c.trustMtime}
+		court := Court{Roster: n.roster, Vault: vault(n.job.Files.Slice()), TrustMtime: c.trustMtime}
 		if verdict, err := court.Check(t.Context(), path); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("got %q and %v, want %q", verdict, err, c.want)
 		}
@@ -223,7 +223,7 @@ func TestABusyVaultAcquitsNobody(t *testing.T) {
 	forged[25]++
 	path, err := Write(t.TempDir(), n.job, "ann", n.charge(forged, truth))
 	if err == nil {
-		court := Court{Roster: n.roster, Vault: &busy{vault: n.job.Files}}
+		court := Court{Roster: n.roster, Vault: &busy{vault: n.job.Files.Slice()}}
 		_, err = court.Check(t.Context(), path)
 	}
 	if err != nil {

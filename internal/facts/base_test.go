@@ -26,13 +26,13 @@ func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
 			if night == 0 || file/changed == night {
 				versions[file] = night + 1
 			}
-			spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("%04d", file), Size: 10, Version: fmt.Sprint(file, "-of-night-", versions[file])})
+			spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprintf("%04d", file), Size: 10, Version: fmt.Sprint(file, "-of-night-", versions[file])}))
 		}
 		j, err := job.New(spec)
 		check(t, err)
 		l, err := Open(state.At(mem, "/out"))
 		check(t, err)
-		for file, f := range j.Files {
+		for file, f := range j.Files.All() {
 			if versions[file] == night+1 {
 				check(t, l.Add(Fact{Key(f), 0, 10, j.HasherOf(file), hashOf(file), &Evidence{Kind: Told, Job: IDOf(j.ID)}}))
 			}
@@ -71,9 +71,9 @@ func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
 // A peer gets the pieces of one large file in no order, and then publishes it.
 func BenchmarkTheFactsOfAFirstCopy(b *testing.B) {
 	const pieces, size = 20_000, 2000
-	j, err := job.New(job.Spec{Peers: 1, ChunkSize: size, PieceChunks: 1, Rule: job.Crash, Files: []dataset.File{{Size: pieces * size, Object: "/data/archive", Version: `"5f3a1c-2625a00"`}}})
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: size, PieceChunks: 1, Rule: job.Crash, Files: dataset.ListOf([]dataset.File{{Size: pieces * size, Object: "/data/archive", Version: `"5f3a1c-2625a00"`}})})
 	check(b, err)
-	order, key, why := rand.Perm(pieces), Key(j.Files[0]), &Evidence{Kind: Told, Job: IDOf(j.ID)}
+	order, key, why := rand.Perm(pieces), Key(j.Files.At(0)), &Evidence{Kind: Told, Job: IDOf(j.ID)}
 	for b.Loop() {
 		folder := state.At(memfs.New(), "/out")
 		check(b, folder.Create())

@@ -125,7 +125,7 @@ func (c *compaction) run(keepBase bool) error {
 // mayBeOtherwiseNamed reports whether a fact may be about a file's very bytes, under the other kind of version. A seal's
 // own versions and the vault's tell nothing of each other, and a later job may go by either again.
 func (j *Judge) mayBeOtherwiseNamed(file int, f Fact) bool {
-	is := &j.job.Files[file]
+	is := j.job.Files.Ref(file)
 	if is.Object != "" {
 		return madeBySeal(f) && f.File.Size == is.Size && f.Why.Kind == Read
 	}
@@ -168,9 +168,9 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 		next.frames = append(next.frames, retractionFrame(r)...)
 	}
 	const run = 256 // files
-	for done := range background.Ahead((len(files)+run-1)/run, func(n int, done concluded) concluded {
+	for done := range background.Ahead((files.Len()+run-1)/run, func(n int, done concluded) concluded {
 		done = concluded{facts: done.facts[:0]}
-		for file := n * run; file < min(n*run+run, len(files)); file++ {
+		for file := n * run; file < min(n*run+run, files.Len()); file++ {
 			older, err1 := base.Of(file)
 			newer, err2 := tail.Of(file)
 			if done.err = cmp.Or(done.err, err1, err2); len(older)+len(newer) > 0 {

@@ -76,7 +76,7 @@ func (j *Judge) displace(file int, facts []Fact, extents []int64, read ReadFunc,
 	if len(extents) == 0 {
 		return facts, nil
 	}
-	is, size := Key(j.job.Files[file]), int64(j.job.Layout.PieceSize())
+	is, size := Key(j.job.Files.At(file)), int64(j.job.Layout.PieceSize())
 	around := map[int64][]int{}
 	for n, f := range facts {
 		for extent := f.Off / size; extent*size < f.End() && j.Same(file, f); extent++ {

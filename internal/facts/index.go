@@ -50,7 +50,7 @@ func NewIndex(files int) *Index { return &Index{files: files, numbers: map[batch
 
 // NewIndexOf is NewIndex for the files of a job. A fact about the job's own version of a file then takes less room and time.
 func NewIndexOf(j *job.Job) *Index {
-	x := NewIndex(len(j.Files))
+	x := NewIndex(j.Files.Len())
 	x.job = j
 	return x
 }
@@ -60,7 +60,7 @@ func (x *Index) likely(file int) dataset.File {
 	if x.job == nil {
 		return dataset.File{}
 	}
-	return *Key(x.job.Files[file])
+	return *Key(x.job.Files.At(file))
 }
 
 // Add files some facts, which have the same evidence and Hasher.

@@ -140,7 +140,7 @@ func (j *Judge) Judge(file int, facts []Fact, failed ...Retraction) Verdict {
 		best.Own, best.Confirmed = own, confirmed
 	}
 	best.Summed = c.summed
-	best.ByHash = best.Standing >= Provisional && j.seal == 0 && j.job.Files[file].Checksum.Trusted() &&
+	best.ByHash = best.Standing >= Provisional && j.seal == 0 && j.job.Files.At(file).Checksum.Trusted() &&
 		!slices.ContainsFunc(facts, func(f Fact) bool { return j.tiesToVersion(file, f) })
 	return best
 }
@@ -166,7 +166,7 @@ type checks struct {
 }
 
 func (j *Judge) gather(file int, facts []Fact) (c checks) {
-	want := j.job.Files[file].Checksum
+	want := j.job.Files.At(file).Checksum
 	for _, f := range facts {
 		sum := f.File.Checksum
 		if f.Why.Kind != Summed && f.Why.Kind != Sealed || j.void(f) || Doubts(j.job, f.Why) {
@@ -198,7 +198,7 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		}
 		return v
 	}
-	enough := j.suffices(why) && (!Doubts(j.job, why) || Proves(j.job.Files[file].Checksum))
+	enough := j.suffices(why) && (!Doubts(j.job, why) || Proves(j.job.Files.At(file).Checksum))
 	v.Own = why.Kind == Read && (j.isOwnVote(why) && rel >= changed || j.isSelf(why.Reader) && c.proved)
 	if c.proved { // the direct rule still wants a read
 		if why.Kind == Read || j.job.Rule != job.Direct {
@@ -212,9 +212,9 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		return Verdict{OtherHost: why.Host}
 	case d.disputed && !d.jobChecks:
 		return Verdict{Disputed: enough}
-	case enough && d.changed && j.readsAlone() && f.File.Checksum.Trusted() && Proves(j.job.Files[file].Checksum):
+	case enough && d.changed && j.readsAlone() && f.File.Checksum.Trusted() && Proves(j.job.Files.At(file).Checksum):
 		// Either the first hash was a slip or the file has changed. If the new hash fails, only these bytes are read again.
-		return Verdict{Standing: Quarantined, Sum: j.job.Files[file].Checksum}
+		return Verdict{Standing: Quarantined, Sum: j.job.Files.At(file).Checksum}
 	case enough && j.bears(file, d):
 		v.Standing, v.Doubted, v.Guess = Settled, d.any(), d.guess
 		v.Confirmed = why.Kind != Read || c.matched
@@ -244,7 +244,7 @@ func (j *Judge) weighUnderSeal(file int, f Fact, rel relation, c checks) (v Verd
 		}
 	} else if why.Kind == Sealed && why.Seal == j.seal && rel == same && !void && !why.Forgeable {
 		return Verdict{Standing: Settled, Confirmed: true}
-	} else if why.Kind == Read && why.Guessed || why.Final && rel < tied && f.File.Name == j.job.Files[file].Name {
+	} else if why.Kind == Read && why.Guessed || why.Final && rel < tied && f.File.Name == j.job.Files.At(file).Name {
 		return v // the file has probably changed, and the seal will find any pieces that have not by their hashes
 	}
 	return Verdict{Standing: Provisional, Guess: rel != same || void || why.Guessed}
@@ -298,7 +298,7 @@ type doubts struct {
 func (d doubts) any() bool { return d.once || d.failed || d.changed || d.guess }
 
 func (j *Judge) doubts(file int, f Fact, rel relation, c checks, failed []Retraction) doubts {
-	why, had, want := f.Why, f.File.Checksum, j.job.Files[file].Checksum
+	why, had, want := f.Why, f.File.Checksum, j.job.Files.At(file).Checksum
 	d := doubts{jobChecks: want.Known() && (!want.Presumed() || want == had), jobTies: Proves(want) || want.Known() && want == had}
 	d.changed, d.guess = rel == changed && !c.summed, rel < changed || why.Guessed && !c.checked
 	if c.checked {
@@ -331,6 +331,6 @@ func (j *Judge) bears(file int, d doubts) bool {
 
 // mayQuarantine reports whether an earlier job's checksum is worth waiting for. Under an mtime, it may have been taken away because the file has changed.
 func (j *Judge) mayQuarantine(file int, f Fact, d doubts) bool {
-	is, had := j.job.Files[file], f.File.Checksum
+	is, had := j.job.Files.At(file), f.File.Checksum
 	return !Signs(j.job) && !j.HashWasWrong && !d.failed && !d.changed && had.Known() && !had.Presumed() && !is.Checksum.Known() && !source.VersionIsMtime(is)
 }

@@ -21,9 +21,9 @@ var (
 
 // jobOf returns a job of one file, under a rule and with a checksum.
 func jobOf(t testing.TB, rule job.Rule, sum dataset.Checksum, changes ...func(*job.Spec)) *job.Job {
-	s := job.Spec{Peers: 10, ChunkSize: 10, PieceChunks: 10, Rule: rule, Keys: []uint64{self.Key, other.Key}, Files: []dataset.File{theFile},
+	s := job.Spec{Peers: 10, ChunkSize: 10, PieceChunks: 10, Rule: rule, Keys: []uint64{self.Key, other.Key}, Files: dataset.ListOf([]dataset.File{theFile}),
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9}}
-	if s.Files[0].Checksum = sum; rule == job.Crash {
+	if s.Files.Slice()[0].Checksum = sum; rule == job.Crash {
 		s.Declaration.Byzantine, s.Declaration.Liars = false, 0
 	}
 	for _, change := range changes {

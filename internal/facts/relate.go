@@ -31,7 +31,7 @@ func (j *Judge) Related(file int, f Fact) bool { return j.relate(file, f) != unr
 func (j *Judge) Same(file int, f Fact) bool { return j.relate(file, f) >= changed }
 
 func (j *Judge) relate(file int, f Fact) relation {
-	was, is := *f.File, j.job.Files[file]
+	was, is := *f.File, j.job.Files.At(file)
 	had, want := was.Checksum, is.Checksum
 	named := was.Name == is.Name
 	switch {
@@ -60,13 +60,13 @@ func (j *Judge) relate(file int, f Fact) relation {
 
 // Replaced reports whether a fact is about another version than a file of a sealed job has, where the two versions can be compared.
 func (j *Judge) Replaced(file int, f Fact) bool {
-	was, is := f.File, &j.job.Files[file]
+	was, is := f.File, j.job.Files.Ref(file)
 	bySeal := seal.NamedVersion(*is)
 	return j.job.Rule == job.Seal && was.Version != is.Version && seal.NamedVersion(*was) == bySeal && (was.Object == is.Object || bySeal) && !Relabelled(*was, *is)
 }
 
 func (j *Judge) sameVersion(file int, f Fact) bool {
-	is := j.job.Files[file]
+	is := j.job.Files.At(file)
 	if !j.Mount.Covers(f.Why.Mount, f.Why.Listed) {
 		return false
 	} else if f.File.Object != is.Object && f.Why.Host == j.Host && job.OwnObject(f.File, f.Why.OwnTop) == job.OwnObject(&is, j.job.OwnTop) { // --canonical has only given it another name
@@ -84,7 +84,7 @@ func (j *Judge) tiesToVersion(file int, f Fact) bool {
 // Stale reports whether a fact shows that a file has a new version and its old hash. Until the vault has been read,
 // that hash proves nothing about bytes from any place.
 func (j *Judge) Stale(file int, f Fact) bool {
-	was, is := f.File, &j.job.Files[file]
+	was, is := f.File, j.job.Files.Ref(file)
 	lengthened := was.Version != is.Version && was.Version == dataset.WithoutSum(is.Version) // by an upgrade of 'mete vault'
 	return was.Name == is.Name && was.Size == is.Size && !lengthened && !j.Related(file, f) && (was.Checksum.Known() && was.Checksum == is.Checksum || j.Rewritten(file, f))
 }
@@ -94,7 +94,7 @@ func madeBySeal(f Fact) bool { return f.Why.Seal != 0 && f.File.Object == "" }
 
 // Rewritten reports whether a fact's object has been written again under its ETag, in a job whose seal is the store's hashes of the parts. Those may then be stale too.
 func (j *Judge) Rewritten(file int, f Fact) bool {
-	return j.job.PartSize != 0 && j.job.Files[file].SameByETag(*f.File) && !j.job.Files[file].Same(*f.File)
+	return j.job.PartSize != 0 && j.job.Files.At(file).SameByETag(*f.File) && !j.job.Files.At(file).Same(*f.File)
 }
 
 // Relabelled reports whether a file has kept its size and its hash, and differs only as --ignore-etags or --canonical would make it.
@@ -113,7 +113,7 @@ const AtEndpoint = " at "
 
 // hasHost reports whether a fact's version means the same at the job's host. Earlier releases recorded a bucket without its store, or no host at all.
 func (j *Judge) hasHost(file int, f Fact) bool {
-	is, host := j.job.Files[file], f.Why.Host
+	is, host := j.job.Files.At(file), f.Why.Host
 	return host == j.Host || host == "" || j.Mirror || strings.HasPrefix(j.Host, host+AtEndpoint) || j.seal != 0 || is.Checksum.Trusted() || source.VersionIsUnique(is)
 }
 
@@ -177,7 +177,7 @@ func (j *Judge) failures(f Fact, more []Retraction) iter.Seq[Retraction] {
 func Restated(j *job.Job, file int, read Fact) Fact {
 	why := *read.Why
 	why.Unpinned, why.Guessed, why.Mirrored = true, true, false
-	read.File, read.Why = Key(j.Files[file]), &why
+	read.File, read.Why = Key(j.Files.At(file)), &why
 	return read
 }
 
@@ -204,7 +204,7 @@ func (j *Judge) Overtaken(file int, facts []Fact) func(Fact) bool {
 	var sealed map[extent][]Fact
 	counts := func(f Fact) bool { return j.Same(file, f) && !j.void(f) }
 	for _, f := range facts {
-		if f.Why.Kind == Sealed && !f.Why.Final && j.seal == 0 && !Proves(j.job.Files[file].Checksum) && counts(f) {
+		if f.Why.Kind == Sealed && !f.Why.Final && j.seal == 0 && !Proves(j.job.Files.At(file).Checksum) && counts(f) {
 			if sealed == nil {
 				sealed = map[extent][]Fact{}
 			}
@@ -239,7 +239,7 @@ func (j *Judge) summedSince(file int, facts []Fact) func(Fact) bool {
 			proved.Add(f.Off, f.End())
 		}
 	}
-	is := j.job.Files[file]
+	is := j.job.Files.At(file)
 	replaced := Credulous(j.job) && j.seal == 0 && !Proves(is.Checksum) && is.Size > 0 && proved.Cover(0, is.Size)
 	return func(f Fact) bool { return replaced && f.Why.Final && !Proves(f.File.Checksum) && f.Why.Kind != Sealed }
 }

@@ -41,8 +41,8 @@ func TestALogsNeighbouringRetractionsAreReadAsOne(t *testing.T) {
 
 func TestAGuessThatProvesWrongLeavesNoRetraction(t *testing.T) {
 	j := jobOf(t, job.Crash, dataset.Checksum{})
-	data := make([]byte, min(int64(j.Layout.PieceSize()), j.Files[0].Size))
-	told := Fact{File: Key(j.Files[0]), Len: int64(len(data)), Hasher: j.HasherOf(0), Why: &Evidence{Kind: Told}}
+	data := make([]byte, min(int64(j.Layout.PieceSize()), j.Files.Size(0)))
+	told := Fact{File: Key(j.Files.At(0)), Len: int64(len(data)), Hasher: j.HasherOf(0), Why: &Evidence{Kind: Told}}
 	told.Hash = told.Hasher.Sum(told.File.Size, 0, data)
 	read := told
 	read.Hash, read.Why = dataset.Hash{1}, &Evidence{Kind: Read, Job: 2}

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -111,8 +110,8 @@ func (f *Fetch) moveSecondCopy(why error) bool {
 
 // lacksShape reports whether a copy lacks something of a sealed tree that no digest covers.
 // Of modes only the rights to read and to run count, since a umask decides who may write to a file with no known mode.
-func lacksShape(copied, sealed []dataset.File) bool {
-	return slices.ContainsFunc(sealed, func(f dataset.File) bool {
+func lacksShape(copied, sealed dataset.List) bool {
+	return sealed.ContainsFunc(func(f dataset.File) bool {
 		had, _ := dataset.Find(copied, f.Name)
 		mode := fs.FileMode(0o444)
 		if f.Mode.IsDir() {
@@ -126,9 +125,9 @@ func lacksShape(copied, sealed []dataset.File) bool {
 // dataChunks leaves out those of a seal's table.
 func dataChunks(j *job.Job) int64 {
 	if first, end := j.Pages(); first < end {
-		return j.Layout.BilledBefore(len(j.Files) - 1)
+		return j.Layout.BilledBefore(j.Files.Len() - 1)
 	}
-	return j.Layout.BilledBefore(len(j.Files))
+	return j.Layout.BilledBefore(j.Files.Len())
 }
 
 // served is what a job gained with the second copy, that the output cannot give back. The next run of that job may

@@ -108,7 +108,7 @@ func read(out string) *sorted.Map[File] {
 
 // SaveAll durably replaces an output's record with a job's files, and holds no record of them in memory.
 // of describes a file, or reports that it has no entry.
-func SaveAll(out string, files []dataset.File, of func(file int) (File, bool)) error {
+func SaveAll(out string, files dataset.List, of func(file int) (File, bool)) error {
 	folder, err := state.FolderOf(disk.OS, out)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func SaveAll(out string, files []dataset.File, of func(file int) (File, bool)) e
 	byName := dataset.NewIndex(files)
 	pages := sorted.View[File]{Format: fileFormat, Places: byName.Len(), At: func(place int) (sorted.Entry[File], bool) {
 		f, ok := of(byName.Nth(place))
-		return sorted.Entry[File]{Name: files[byName.Nth(place)].Name, Value: f}, ok
+		return sorted.Entry[File]{Name: files.At(byName.Nth(place)).Name, Value: f}, ok
 	}}
 	saving.Lock()
 	defer saving.Unlock()

@@ -15,6 +15,6 @@ func (j *Job) HashArriving(piece int, data []byte) (root dataset.Hash, part dige
 	if at.Pack || len(data) < coldPiece || j.rootsOf(at.File) != byXXH3 {
 		return j.Hash(piece, data)
 	}
-	part = digest.PartOf(j.Files[at.File].Size, at.Offset, data)
+	part = digest.PartOf(j.Files.Size(at.File), at.Offset, data)
 	return j.Root(piece, data), part
 }

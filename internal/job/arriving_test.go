@@ -16,7 +16,7 @@ func TestArrivingPiecesHaveTheirRootsAndMakeUpTheDigest(t *testing.T) {
 		data := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(data)
 		j, err := job.New(job.Spec{Peers: 2, ChunkSize: 10_000, PieceChunks: 20, Rule: job.Crash,
-			Declaration: job.Declaration{Beta: 0.3, Risk: 1e-9}, Files: []dataset.File{{Size: int64(size), Version: "1"}}})
+			Declaration: job.Declaration{Beta: 0.3, Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{{Size: int64(size), Version: "1"}})})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -12,7 +12,7 @@ func TestTheAdviceForACoarseSealFitsTheSelection(t *testing.T) {
 		const chunks, leftOut = 1000, 4
 		table := int64((chunks+pieceChunks-1)/pieceChunks+leftOut) * int64(len(dataset.Hash{}))
 		j, err := New(Spec{Peers: 10, Rule: Seal, ChunkSize: 10, PieceChunks: pieceChunks, TableGaps: dataset.Gaps{}.Add(0, leftOut), SealPages: make([]dataset.Hash, 1),
-			Files: []dataset.File{{Name: "a", Size: 10 * chunks, Version: "1"}, {Name: "seal", Size: table, Version: "1", Seal: true}}})
+			Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 10 * chunks, Version: "1"}, {Name: "seal", Size: table, Version: "1", Seal: true}})})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +31,7 @@ func TestTheAdviceForACoarseSealFitsTinyChunks(t *testing.T) {
 	refusal := func(pieceSize int) error {
 		table := int64((2048+pieceSize-1)/pieceSize) * int64(len(dataset.Hash{}))
 		j, err := New(Spec{Peers: 4, Rule: Seal, ChunkSize: 2, PieceChunks: pieceSize / 2, SealPages: make([]dataset.Hash, 1),
-			Files: []dataset.File{{Name: "a", Size: 2048, Version: "1"}, {Name: "seal", Size: table, Version: "1", Seal: true}}})
+			Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 2048, Version: "1"}, {Name: "seal", Size: table, Version: "1", Seal: true}})})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,7 +2,6 @@ package job
 
 import (
 	"encoding/hex"
-	"slices"
 	"testing"
 
 	"mete/internal/dataset"
@@ -32,7 +31,7 @@ func TestChoose(t *testing.T) {
 		{half, summed, true, Seal, ""},
 		{liars, bare, false, "fast", ""},
 	} {
-		if got, _, err := Choose(c.d, c.files, c.sealed, c.pin); got != c.want || (err != nil) != (c.want == "") {
+		if got, _, err := Choose(c.d, dataset.ListOf(c.files), c.sealed, c.pin); got != c.want || (err != nil) != (c.want == "") {
 			t.Errorf("Choose(%+v, %d files, sealed %t, %q) = %q, %v; want %q", c.d, len(c.files), c.sealed, c.pin, got, err, c.want)
 		}
 	}
@@ -40,17 +39,17 @@ func TestChoose(t *testing.T) {
 
 // A signature from one job must mean nothing in another, so every field counts.
 func TestEveryTermChangesTheID(t *testing.T) {
-	base := Spec{Peers: 100, Files: []dataset.File{{Name: "a", Size: 1e6, Version: "1"}}, ChunkSize: 100, PieceChunks: 4,
+	base := Spec{Peers: 100, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 1e6, Version: "1"}}), ChunkSize: 100, PieceChunks: 4,
 		Rule: Quorum, Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9}}
 	seen := map[dataset.Hash]string{}
 	for name, change := range map[string]func(*Spec){
 		"nothing":     func(*Spec) {},
 		"roster":      func(s *Spec) { s.Roster[0]++ },
 		"peers":       func(s *Spec) { s.Peers++ },
-		"name":        func(s *Spec) { s.Files[0].Name = "b" },
-		"size":        func(s *Spec) { s.Files[0].Size++ },
-		"version":     func(s *Spec) { s.Files[0].Version = "2" },
-		"checksum":    func(s *Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.MD5, "00") },
+		"name":        func(s *Spec) { s.Files.Slice()[0].Name = "b" },
+		"size":        func(s *Spec) { s.Files.Slice()[0].Size++ },
+		"version":     func(s *Spec) { s.Files.Slice()[0].Version = "2" },
+		"checksum":    func(s *Spec) { s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.MD5, "00") },
 		"chunk":       func(s *Spec) { s.ChunkSize++ },
 		"piece":       func(s *Spec) { s.PieceChunks++ },
 		"rule":        func(s *Spec) { s.Rule = Checksum },
@@ -61,7 +60,7 @@ func TestEveryTermChangesTheID(t *testing.T) {
 		"seed":        func(s *Spec) { s.Seed = "x" },
 	} {
 		s := base
-		s.Files = slices.Clone(base.Files)
+		s.Files = dataset.ListOf(base.Files.Clone())
 		change(&s)
 		j, err := New(s)
 		if err != nil {
@@ -91,7 +90,7 @@ func TestRootsWithNoTree(t *testing.T) {
 		Direct: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
 		Crash:  "06b05ab6733a618578af5f94892f395000000000000000000000000000000000",
 	} {
-		j, err := New(Spec{Peers: 2, Files: []dataset.File{{Size: 3}}, ChunkSize: 3, Rule: rule, Declaration: Declaration{Risk: 1e-9}})
+		j, err := New(Spec{Peers: 2, Files: dataset.ListOf([]dataset.File{{Size: 3}}), ChunkSize: 3, Rule: rule, Declaration: Declaration{Risk: 1e-9}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -109,8 +108,8 @@ func TestAnUntrustedSumChoosesNoRuleAndNamesNoJob(t *testing.T) {
 		{}, dataset.NewChecksum(dataset.CRC64NVME, "ab"), dataset.NewChecksum(dataset.VaultMD5, "ab"), dataset.NewChecksum(dataset.SHA256, "ab").WithParts("5"),
 	} {
 		files := []dataset.File{{Size: 1 << 20, Checksum: sum}}
-		rule, _, _ := Choose(d, files, false, "")
-		j, err := New(Spec{Peers: 10, ChunkSize: 100, Files: files, Rule: rule, Declaration: d})
+		rule, _, _ := Choose(d, dataset.ListOf(files), false, "")
+		j, err := New(Spec{Peers: 10, ChunkSize: 100, Files: dataset.ListOf(files), Rule: rule, Declaration: d})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -125,7 +124,7 @@ func TestPiecesGrowWhileEachPeerStillGetsMany(t *testing.T) {
 		bytes       int64
 		peers, want int
 	}{{1e6, 3, 20_000}, {1e8, 12, 240_000}, {1e9, 4, 960_000}, {40e9, 100, 960_000}, {40e9, 800, 640_000}, {3e12, 100, 7_680_000}} {
-		j, err := New(Spec{Peers: c.peers, Files: []dataset.File{{Size: c.bytes}}, ChunkSize: dataset.DefaultChunkSize, Rule: Crash})
+		j, err := New(Spec{Peers: c.peers, Files: dataset.ListOf([]dataset.File{{Size: c.bytes}}), ChunkSize: dataset.DefaultChunkSize, Rule: Crash})
 		if err != nil {
 			t.Fatal(err)
 		}

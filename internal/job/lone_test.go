@@ -8,7 +8,7 @@ import (
 
 func TestALoneMemberMayLieToItsFollowers(t *testing.T) {
 	spec := func(peers int, liars float64, keys ...uint64) Spec {
-		return Spec{Peers: peers, Keys: keys, ChunkSize: 10, Rule: Quorum, Files: []dataset.File{{Size: 100, Version: "1"}},
+		return Spec{Peers: peers, Keys: keys, ChunkSize: 10, Rule: Quorum, Files: dataset.ListOf([]dataset.File{{Size: 100, Version: "1"}}),
 			Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: liars, Risk: 1e-9}}
 	}
 	must := func(j *Job, err error) *Job {

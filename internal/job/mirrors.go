@@ -1,8 +1,6 @@
 package job
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
@@ -16,7 +14,7 @@ import (
 // MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
 func (s *Spec) MayUnite() bool {
 	unjudged := func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed }
-	return !s.Declaration.Byzantine && len(s.SealPages) == 0 && !slices.ContainsFunc(s.Files, unjudged)
+	return !s.Declaration.Byzantine && len(s.SealPages) == 0 && !s.Files.ContainsFunc(unjudged)
 }
 
 func (s *Spec) versionOf(f *dataset.File) string {

@@ -28,6 +28,6 @@ func BenchmarkNewWithAMillionFiles(b *testing.B) {
 		files[n] = dataset.File{Name: name, Object: "/env/" + name, Size: 4000, Version: `"65a1b2c3-fa0"`}
 	}
 	for b.Loop() {
-		New(Spec{Peers: 3, Files: files, ChunkSize: dataset.DefaultChunkSize, Rule: Crash, Packed: true})
+		New(Spec{Peers: 3, Files: dataset.ListOf(files), ChunkSize: dataset.DefaultChunkSize, Rule: Crash, Packed: true})
 	}
 }

@@ -59,7 +59,7 @@ func (j *Job) spans() (spans []order.Span) {
 	for first := 0; first < pieces; {
 		file := j.Layout.Piece(first).File
 		_, end := j.Layout.FilePieces(file)
-		spans, first = append(spans, order.Span{Name: j.Files[file].Name, Pieces: end - first}), end
+		spans, first = append(spans, order.Span{Name: j.Files.At(file).Name, Pieces: end - first}), end
 	}
 	return spans
 }
@@ -71,8 +71,8 @@ func (j *Job) runLength() int {
 	if j.KeepsReaders() {
 		run = 1 << (bits.Len(uint(run)) - 1)
 	}
-	for n := 0; run > 1 && n < len(j.Files); n++ {
-		if !j.KeepsReaders() && j.ByQuorum(n) && j.Files[n].Size > 0 || run*j.Layout.PieceSize() < shortestRun {
+	for n := 0; run > 1 && n < j.Files.Len(); n++ {
+		if !j.KeepsReaders() && j.ByQuorum(n) && j.Files.Size(n) > 0 || run*j.Layout.PieceSize() < shortestRun {
 			run = 1
 		}
 	}

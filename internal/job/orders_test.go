@@ -12,7 +12,7 @@ func TestOnlyLargeJobsWithNoQuorumsAreReadInRuns(t *testing.T) {
 		rule       Rule
 		peers, run int
 	}{{Crash, 4, 16}, {Crash, 200, 4}, {Crash, 800, 1}, {Quorum, 4, 1}, {Checksum, 4, 1}} { // the file has no checksum
-		spec := Spec{Peers: c.peers, Files: []dataset.File{{Size: 40e9}}, ChunkSize: 10000, PieceChunks: 100, Rule: c.rule}
+		spec := Spec{Peers: c.peers, Files: dataset.ListOf([]dataset.File{{Size: 40e9}}), ChunkSize: 10000, PieceChunks: 100, Rule: c.rule}
 		if c.rule.Signed() {
 			spec.Declaration = Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3, Risk: 1e-9}
 		}

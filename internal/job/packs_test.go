@@ -15,7 +15,7 @@ func packedJob(t *testing.T, rule Rule) *Job {
 			files[n].Checksum = dataset.NewChecksum(dataset.SHA256, "00")
 		}
 	}
-	j, err := New(Spec{Peers: 5, Files: files, ChunkSize: 10, PieceChunks: 32, Packed: true, Rule: rule, Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3}})
+	j, err := New(Spec{Peers: 5, Files: dataset.ListOf(files), ChunkSize: 10, PieceChunks: 32, Packed: true, Rule: rule, Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3}})
 	if err != nil || j.Layout.Pieces() > len(files)/3 {
 		t.Fatalf("the files were not packed (%v)", err)
 	}
@@ -64,7 +64,7 @@ func TestPacksUnderACoarseSealStillFitTheFleet(t *testing.T) {
 	for n := range files {
 		files[n] = dataset.File{Name: fmt.Sprintf("f%03d", n), Size: 100}
 	}
-	j, err := New(Spec{Peers: 100, Files: append(files, dataset.File{Size: 32 * 1000, Seal: true}), ChunkSize: 10000, PieceChunks: 96,
+	j, err := New(Spec{Peers: 100, Files: dataset.ListOf(append(files, dataset.File{Size: 32 * 1000, Seal: true})), ChunkSize: 10000, PieceChunks: 96,
 		Packed: true, Rule: Seal, SealPages: make([]dataset.Hash, 1)})
 	if err != nil {
 		t.Fatal(err)

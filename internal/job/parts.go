@@ -25,8 +25,8 @@ func (p Parts) Suit(s Spec, pin Rule) bool {
 		return pin == Seal
 	}
 	var bytes int64
-	for n := range s.Files {
-		bytes += s.Files[n].Size
+	for n := range s.Files.Len() {
+		bytes += s.Files.Size(n)
 	}
 	// With less than a part for each peer, whoever reads one would pay several shares. But seats allow no signed rule.
 	return s.Declaration.Byzantine && (s.Seats || bytes >= int64(s.Peers)*int64(p.Size))
@@ -35,9 +35,9 @@ func (p Parts) Suit(s Spec, pin Rule) bool {
 // SealBy makes a job's Spec one of the seal rule, whose table is that of the parts.
 func (s *Spec) SealBy(p Parts) {
 	s.Rule, s.PartSize, s.PieceChunks = Seal, p.Size, (p.Size+s.ChunkSize-1)/s.ChunkSize
-	s.Files = append(append(dataset.NewList(len(s.Files)+1), s.Files...), dataset.File{Size: int64(len(p.Table)), Seal: true})
-	for n := range s.Files {
-		if f := &s.Files[n]; f.Checksum.Algorithm() == dataset.SHA256OfParts {
+	s.Files = s.Files.With(dataset.File{Size: int64(len(p.Table)), Seal: true})
+	for n := range s.Files.Len() {
+		if f := s.Files.Ref(n); f.Checksum.Algorithm() == dataset.SHA256OfParts {
 			f.Checksum = dataset.Checksum{} // it says no more than the table, and would take another pass
 		}
 	}

@@ -21,7 +21,7 @@ func (j *Job) HashesSizeLike(other *Job, size int64) bool {
 
 // HashesFileLike is HashesLike for one file of each job.
 func (j *Job) HashesFileLike(file int, other *Job, otherFile int) bool {
-	return j.HashesSizeLike(other, j.Files[file].Size) && j.rootsOf(file) == other.rootsOf(otherFile)
+	return j.HashesSizeLike(other, j.Files.Size(file)) && j.rootsOf(file) == other.rootsOf(otherFile)
 }
 
 // HasPiecesOf reports whether two jobs have the same files, pieces and roots. Jobs that settle pieces by votes must also have the same roster.
@@ -34,6 +34,6 @@ func (j *Job) HasPiecesOf(other *Job) bool {
 		return a.EqualButTime(b)
 	}
 	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && j.Layout.CutLike(other.Layout) && slices.Equal(j.unlisted, other.unlisted) &&
-		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && slices.EqualFunc(j.Files, other.Files, sameFile) &&
+		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && j.Files.EqualFunc(other.Files, sameFile) &&
 		(j.voted() == 0 || j.Roster == other.Roster && j.Liars == other.Liars)
 }

@@ -46,7 +46,7 @@ func (j *Job) RootSize() int {
 
 func (j *Job) rootsOf(file int) rootKind {
 	kind := j.dataRoots()
-	if kind == byBLAKE3 && (j.Files[file].Seal || j.isMarker(j.Files[file])) {
+	if kind == byBLAKE3 && (j.Files.At(file).Seal || j.isMarker(j.Files.At(file))) {
 		return bySHA256
 	}
 	return kind
@@ -128,7 +128,7 @@ func (j *Job) HashExtent(e dataset.Extent, data []byte) (root dataset.Hash, part
 	case bySHA256:
 		root = sha256.Sum256(data)
 	case byBLAKE3:
-		root, part = digest.Entry(j.Files[e.File].Size, e.Offset, data)
+		root, part = digest.Entry(j.Files.Size(e.File), e.Offset, data)
 	}
 	return root, part
 }

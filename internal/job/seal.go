@@ -12,7 +12,7 @@ import (
 
 // Pages returns the pieces that hold the seal's table, end exclusive.
 func (j *Job) Pages() (first, end int) {
-	if n := len(j.Files); n > 0 && j.Files[n-1].Seal {
+	if n := j.Files.Len(); n > 0 && j.Files.At(n-1).Seal {
 		return j.Layout.FilePieces(n - 1)
 	}
 	return j.Layout.Pieces(), j.Layout.Pieces()
@@ -85,7 +85,7 @@ func (j *Job) SealMisfit(piece int) string { return j.SealMisfitIn(piece, j.Layo
 
 // SealMisfitIn is SealMisfit for a caller who can name the file at fault.
 func (j *Job) SealMisfitIn(piece int, name string) string {
-	switch f := j.Files[j.Layout.Piece(piece).File]; {
+	switch f := j.Files.At(j.Layout.Piece(piece).File); {
 	case j.PartSize != 0:
 		return fmt.Sprintf("a part of %s does not match the SHA-256 that the vault lists for it; unless the way from the vault damages the data, upload it again", name)
 	case !j.isMarker(f):
@@ -113,9 +113,9 @@ func (j *Job) TablePiece(at int) (piece int, selected bool) {
 // CheckSealPieces refuses a seal that would break the promise of the bill on any night, since a piece is read whole, by one peer.
 func (j *Job) CheckSealPieces() error {
 	var largest int64
-	for n, f := range j.Files {
+	for n, f := range j.Files.All() {
 		if !f.Seal {
-			largest = max(largest, min(dataset.CountChunks(j.Files[n:n+1], j.ChunkSize), int64(j.PieceChunks)))
+			largest = max(largest, min(dataset.ChunksIn(j.Files.Size(n), j.ChunkSize), int64(j.PieceChunks)))
 		}
 	}
 	if j.Rule != Seal || float64(largest) <= 2*j.Share()+4*math.Log2(float64(j.Layout.Chunks()+1)) {

@@ -2,7 +2,6 @@ package job
 
 import (
 	"crypto/subtle"
-	"slices"
 
 	"mete/internal/dataset"
 )
@@ -15,8 +14,8 @@ import (
 func (j *Job) FleetID() dataset.Hash { return xor(j.ID, j.shape) }
 
 // shapeOf returns what a job's ID adds to its FleetID. It is zero for files that have no shape.
-func shapeOf(files []dataset.File) dataset.Hash {
-	if !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode != 0 }) {
+func shapeOf(files dataset.List) dataset.Hash {
+	if !files.ContainsFunc(func(f dataset.File) bool { return f.Mode != 0 }) {
 		return dataset.Hash{}
 	}
 	return dataset.NewLineHash().Files(files, func(h *dataset.LineHash, f *dataset.File) {
@@ -31,8 +30,8 @@ func xor(a, b dataset.Hash) (sum dataset.Hash) {
 
 // plainFiles counts the files that are no folders or links.
 func (j *Job) plainFiles() (count int) {
-	for n := range j.Files {
-		if j.Files[n].Mode.IsRegular() {
+	for n := range j.Files.Len() {
+		if j.Files.At(n).Mode.IsRegular() {
 			count++
 		}
 	}

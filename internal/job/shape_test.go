@@ -10,7 +10,7 @@ import (
 
 func TestOnlyPlainFilesNameAJobBetweenPeers(t *testing.T) {
 	jobOf := func(files ...dataset.File) *Job {
-		j, err := Guarded(Spec{Peers: 3, Files: files, ChunkSize: 10, Rule: Crash})
+		j, err := Guarded(Spec{Peers: 3, Files: dataset.ListOf(files), ChunkSize: 10, Rule: Crash})
 		if err != nil {
 			t.Fatal(err)
 		}

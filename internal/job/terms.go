@@ -69,7 +69,7 @@ var terms = []term{
 		differs: "THEY has a --chunk-size of THEIRS bytes and WE one of OURS"},
 	{name: termSeal, value: func(j *Job) string { return valueIf(len(j.SealPages) > 0, fingerprint(j.SealPages)) },
 		differs: "THEY has the seal THEIRS and WE has OURS (--release, --seal, or the seal in the vault)"},
-	{name: "hashes", value: func(j *Job) string { return valueIf(slices.ContainsFunc(j.Files, isHashed), "some") }, follows: []wire.Term{termSeal},
+	{name: "hashes", value: func(j *Job) string { return valueIf(j.Files.ContainsFunc(isHashed), "some") }, follows: []wire.Term{termSeal},
 		differs: "THEY has hashes for THEIRS of the files and WE for OURS (--checksums, --sha256, or the vault's own)"},
 	{name: termFiles, value: func(j *Job) string { return fmt.Sprintf("%d/%dB", j.plainFiles(), j.Layout.Bytes()) }, follows: []wire.Term{termSeal},
 		differs: "THEY lists other files than WE (THEIRS against OURS), so the data has changed, or the URL, --include, --exclude or --files-from differs"},

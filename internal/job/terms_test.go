@@ -15,7 +15,7 @@ func TestADifferenceNamesItsCauseAndNothingThatFollowsFromIt(t *testing.T) {
 	}
 	of := func(change func(*Spec)) *Job {
 		s := Spec{Peers: 9, Seats: true, ChunkSize: 10, Rule: Checksum, Declaration: Declaration{Byzantine: true, Beta: 0.34, Liars: 0.12, Risk: 1e-9},
-			Files: []dataset.File{{Name: "a", Object: "/a", Size: 1 << 20, Version: "1", Checksum: hash("a")}}}
+			Files: dataset.ListOf([]dataset.File{{Name: "a", Object: "/a", Size: 1 << 20, Version: "1", Checksum: hash("a")}})}
 		change(&s)
 		j, err := New(s)
 		if err != nil {
@@ -35,11 +35,11 @@ func TestADifferenceNamesItsCauseAndNothingThatFollowsFromIt(t *testing.T) {
 		`the seed "new\x1b" (--seed`:   func(s *Spec) { s.Seed = "new\x1b" },
 		"and this node has none":       func(s *Spec) { s.Seed = strings.Repeat("long", 9999) },
 		"--chunk-size of 999 bytes":    func(s *Spec) { s.ChunkSize = 999 },
-		"hashes for none of the files": func(s *Spec) { s.Files[0].Checksum, s.Rule = dataset.Checksum{}, Quorum },
-		"other hashes for the files":   func(s *Spec) { s.Files[0].Checksum = hash("b") },
-		"it lists other files":         func(s *Spec) { s.Files[0].Size, s.Files[0].Version = 1<<30, "2" },
-		"from other paths":             func(s *Spec) { s.Files[0].Object = "/b" },
-		"other versions of the files":  func(s *Spec) { s.Files[0].Version = "2" },
+		"hashes for none of the files": func(s *Spec) { s.Files.Slice()[0].Checksum, s.Rule = dataset.Checksum{}, Quorum },
+		"other hashes for the files":   func(s *Spec) { s.Files.Slice()[0].Checksum = hash("b") },
+		"it lists other files":         func(s *Spec) { s.Files.Slice()[0].Size, s.Files.Slice()[0].Version = 1<<30, "2" },
+		"from other paths":             func(s *Spec) { s.Files.Slice()[0].Object = "/b" },
+		"other versions of the files":  func(s *Spec) { s.Files.Slice()[0].Version = "2" },
 		"--dataset ref":                func(s *Spec) { s.Dataset = "ref" },
 		"the host mirror":              func(s *Spec) { s.Origin = "mirror" },
 		"by the quorum rule":           func(s *Spec) { s.Rule = Quorum },

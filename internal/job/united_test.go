@@ -11,7 +11,7 @@ func TestAJobIsUnitedOnlyWithItsOwnHashes(t *testing.T) {
 	t.Parallel()
 	of := func(digit string, united bool) *Job {
 		file := dataset.File{Size: 1, Version: "1", Checksum: dataset.NewChecksum(dataset.SHA256, strings.Repeat(digit, 64))}
-		j, err := New(Spec{Peers: 3, ChunkSize: 1, Rule: Crash, Declaration: Declaration{Beta: 0.3, Risk: 1e-9}, Files: []dataset.File{file}, AnyVersion: united})
+		j, err := New(Spec{Peers: 3, ChunkSize: 1, Rule: Crash, Declaration: Declaration{Beta: 0.3, Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{file}), AnyVersion: united})
 		if err != nil {
 			t.Fatal(err)
 		}

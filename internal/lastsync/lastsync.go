@@ -62,13 +62,13 @@ func (n Note) With(j *job.Job) Note {
 }
 
 // union yields the note's names and those of a tree's plain files, in order and once each.
-func (n Note) union(tree []dataset.File) iter.Seq[string] {
+func (n Note) union(tree dataset.List) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		rest := tree
-		plain := func() bool { return rest[0].Mode.IsRegular() && !rest[0].Seal }
+		next := 0
+		plain := func(f dataset.File) bool { return f.Mode.IsRegular() && !f.Seal }
 		for name := range n.Names() {
-			for ; len(rest) > 0 && rest[0].Name <= name; rest = rest[1:] {
-				if plain() && rest[0].Name != name && !yield(rest[0].Name) {
+			for ; next < tree.Len() && tree.At(next).Name <= name; next++ {
+				if f := tree.At(next); plain(f) && f.Name != name && !yield(f.Name) {
 					return
 				}
 			}
@@ -76,7 +76,10 @@ func (n Note) union(tree []dataset.File) iter.Seq[string] {
 				return
 			}
 		}
-		for ; len(rest) > 0 && (!plain() || yield(rest[0].Name)); rest = rest[1:] {
+		for f := range tree.Between(next, tree.Len()) {
+			if plain(f) && !yield(f.Name) {
+				return
+			}
 		}
 	}
 }

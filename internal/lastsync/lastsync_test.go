@@ -24,7 +24,7 @@ func jobOf(names string) *job.Job {
 		} else if f.Name != name {
 			f.Mode = fs.ModeDir
 		}
-		j.Files = append(j.Files, f)
+		j.Files = dataset.ListOf(append(j.Files.Slice(), f))
 	}
 	return j
 }
@@ -61,9 +61,9 @@ func TestTheNoteHasTheLastFinishedSyncAndAllThatBeganSince(t *testing.T) {
 }
 
 func BenchmarkAMillionFiles(b *testing.B) {
-	j := &job.Job{Spec: job.Spec{Files: make([]dataset.File, 1e6)}}
-	for n := range j.Files {
-		j.Files[n].Name = fmt.Sprintf("lib/python3/site-packages/package%06d/module%d.py", n/10, n%10)
+	j := &job.Job{Spec: job.Spec{Files: dataset.ListOf(make([]dataset.File, 1e6))}}
+	for n := range j.Files.Len() {
+		j.Files.Slice()[n].Name = fmt.Sprintf("lib/python3/site-packages/package%06d/module%d.py", n/10, n%10)
 	}
 	for name, n := range map[string]Note{"first": {}, "unchanged": Note{}.With(j)} {
 		b.Run(name, func(b *testing.B) {

@@ -33,7 +33,7 @@ func TestTeamsCanBeForgedOnNoMoreNightsThanTheRiskAllows(t *testing.T) {
 		forged := 0
 		for night := range nights {
 			j, err := job.Guarded(job.Spec{Peers: peers, ChunkSize: 16, PieceChunks: 1, Rule: job.Quorum,
-				Seed: fmt.Sprintf("1800000000-%032x", night), SeedLife: time.Hour, Files: []dataset.File{{Size: int64(4 * peers * 16), Version: "1"}},
+				Seed: fmt.Sprintf("1800000000-%032x", night), SeedLife: time.Hour, Files: dataset.ListOf([]dataset.File{{Size: int64(4 * peers * 16), Version: "1"}}),
 				Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: risk}})
 			if err != nil || j.QuorumTable().Team() == 0 || !j.NeedsFreshSeed() {
 				t.Fatalf("%d peers: want a job that has teams, and knows that it rests on its seed: %v", peers, err)

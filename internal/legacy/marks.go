@@ -132,7 +132,7 @@ func (m *marks) decode(j *job.Job, kind byte, body []byte) {
 	if len(body) >= 4 {
 		n, rest = int(binary.BigEndian.Uint32(body)), body[4:]
 	}
-	isPiece, isFile := n >= 0 && n < j.Layout.Pieces(), n >= 0 && n < len(j.Files)
+	isPiece, isFile := n >= 0 && n < j.Layout.Pieces(), n >= 0 && n < j.Files.Len()
 	switch {
 	case kind == riskMark:
 		m.atRisk = true
@@ -190,7 +190,7 @@ func (m *marks) decodeCore(j *job.Job, record, previous []byte) {
 		}
 	case kind == misfitMark && isPiece:
 		found := misfit{n, -1}
-		if file, size := binary.Uvarint(rest); size > 0 && file < uint64(len(j.Files)) {
+		if file, size := binary.Uvarint(rest); size > 0 && file < uint64(j.Files.Len()) {
 			found.file = int(file)
 		}
 		m.misfits = append(m.misfits, found)

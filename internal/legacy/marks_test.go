@@ -49,17 +49,17 @@ func crashRule(s *oldState) {
 }
 func directRule(s *oldState) { s.spec.Rule, s.spec.Declaration.Beta = job.Direct, 0.5 }
 func hashed(s *oldState) {
-	s.spec.Rule, s.spec.Files[0].Checksum = job.Checksum, dataset.NewChecksum("sha256", fmt.Sprintf("%x", sha256.Sum256(twoPieces)))
+	s.spec.Rule, s.spec.Files.Slice()[0].Checksum = job.Checksum, dataset.NewChecksum("sha256", fmt.Sprintf("%x", sha256.Sum256(twoPieces)))
 }
 func sealed(s *oldState) {
 	s.spec.Rule, s.spec.SealPages = job.Seal, []dataset.Hash{{1}}
-	s.spec.Files = append(s.spec.Files, dataset.File{Name: "seal", Size: 2 * sha256.Size, Seal: true})
+	s.spec.Files = dataset.ListOf(append(s.spec.Files.Slice(), dataset.File{Name: "seal", Size: 2 * sha256.Size, Seal: true}))
 }
 
 func newOldState(t *testing.T, changes ...change) *oldState {
 	s := &oldState{T: t, host: "vault", spec: job.Spec{Peers: 4, ChunkSize: chunkSize, PieceChunks: 2, Packed: true, Rule: job.Quorum, Seed: drawnSeed,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.25, Liars: 0.25, Risk: 1e-9},
-		Files:       []dataset.File{{Name: "a", Object: "/a", Version: "v1", Size: int64(len(twoPieces))}}}}
+		Files:       dataset.ListOf([]dataset.File{{Name: "a", Object: "/a", Version: "v1", Size: int64(len(twoPieces))}})}}
 	for _, change := range changes {
 		change(s)
 	}

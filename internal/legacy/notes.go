@@ -95,10 +95,12 @@ func LastNight(out string) (depot.Past, error) {
 	s := note.Spec
 	spec := job.Spec{Roster: s.Roster, Peers: s.Peers, ChunkSize: s.ChunkSize, PieceChunks: s.PieceChunks, Rule: s.Rule,
 		Declaration: s.Declaration, SealPages: s.SealPages, Seed: s.Seed}
+	files := dataset.NewPacker(len(s.Files))
 	for _, f := range s.Files {
-		spec.Files = append(spec.Files, dataset.File{Name: f.Name, Size: f.Size, Object: f.Object, Version: f.Version,
+		files.Add(dataset.File{Name: f.Name, Size: f.Size, Object: f.Object, Version: f.Version,
 			Checksum: f.Checksum.Pack(), Mode: f.Mode, Link: dataset.LinkTo(f.Link), Seal: f.Seal})
 	}
+	spec.Files = files.List()
 	j, err := job.New(spec)
 	if err != nil {
 		return depot.Past{}, depot.ErrBadRecord

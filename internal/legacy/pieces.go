@@ -70,7 +70,7 @@ func (j *oldJob) addPieces() {
 // begin works out what all the job's evidence has in common.
 func (j *oldJob) begin() {
 	j.common = facts.Evidence{At: j.at, Job: facts.IDOf(j.id), Seal: facts.SealOf(j.Job), Origin: facts.Origin{Host: j.host}, Exposed: j.exposed}
-	if j.written != 0 && !slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Written != 0 }) {
+	if j.written != 0 && !j.Files.ContainsFunc(func(f dataset.File) bool { return f.Written != 0 }) {
 		j.common.Listed = time.Unix(0, j.written).Unix()
 	}
 	if j.Rule == job.Seal && !j.finished {
@@ -112,7 +112,7 @@ func (j *oldJob) addSettled(piece int, root dataset.Hash) {
 			why.Final = j.finished && why != candidate
 			j.addExtent(e, root, why)
 		}
-		if sum := j.Files[e.File].Checksum; j.finished && sum.Trusted() && !sum.Presumed() && (!awaited || !j.mismatched[e.File]) {
+		if sum := j.Files.At(e.File).Checksum; j.finished && sum.Trusted() && !sum.Presumed() && (!awaited || !j.mismatched[e.File]) {
 			j.addExtent(e, root, facts.Evidence{Kind: facts.Summed, Final: true})
 		}
 	}
@@ -256,7 +256,7 @@ func (j *oldJob) readExtent(e dataset.Extent, wanted func([]byte) bool) []byte {
 	}
 	data := make([]byte, e.Size)
 	for _, folder := range folders {
-		name := disk.Join(folder, j.Files[e.File].Name)
+		name := disk.Join(folder, j.Files.At(e.File).Name)
 		if info, exists, err := disk.Stat(j.home.FS, name); !exists || info.Type != 0 {
 			j.err = cmp.Or(j.err, unlessLost(err))
 			continue
@@ -291,7 +291,7 @@ func (j *oldJob) addBytes(e dataset.Extent, data []byte, why facts.Evidence) {
 
 // add states one fact, with all that the job's record says of its file.
 func (j *oldJob) add(e dataset.Extent, hasher job.Hasher, hash dataset.Hash, why facts.Evidence) {
-	f := j.Files[e.File]
+	f := j.Files.At(e.File)
 	if f.Seal || j.err != nil {
 		return
 	}

@@ -24,7 +24,7 @@ func (j *oldJob) retract() {
 	}
 	for _, file := range j.suspects(misfits) {
 		r := of(facts.Contradicted)
-		r.File = facts.Key(j.Files[file])
+		r.File = facts.Key(j.Files.At(file))
 		j.log.Retract(r)
 	}
 	if j.finished {
@@ -32,7 +32,7 @@ func (j *oldJob) retract() {
 	}
 	for _, file := range slices.Sorted(maps.Keys(j.mismatched)) {
 		r := of(facts.SumFailed)
-		if r.File = facts.Key(j.Files[file]); r.File.Checksum.Trusted() && !j.vaultSums[file] {
+		if r.File = facts.Key(j.Files.At(file)); r.File.Checksum.Trusted() && !j.vaultSums[file] {
 			r.Why = facts.HashFailed
 		}
 		j.log.Retract(r)

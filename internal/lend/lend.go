@@ -135,7 +135,7 @@ func (f *finder) next(in *bufio.Reader) (piece int, e dataset.Extent, err error)
 	}
 	if !slices.Contains(f.entries, entry) {
 		first, end := j.Pages()
-		if first == end || int64(entry) >= j.Files[len(j.Files)-1].Size/sha256.Size {
+		if first == end || int64(entry) >= j.Files.Size(j.Files.Len()-1)/sha256.Size {
 			return 0, e, nil
 		}
 		piece, selected := j.TablePiece(int(entry) * sha256.Size)

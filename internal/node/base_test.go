@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"os"
-	"slices"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/replica"
@@ -14,7 +14,7 @@ import (
 // respec replaces the job by one that is changed.
 func (l *loner) respec(change func(*job.Spec)) {
 	spec := l.cfg.Job.Spec
-	spec.Files = slices.Clone(spec.Files)
+	spec.Files = dataset.ListOf(spec.Files.Clone())
 	change(&spec)
 	var err error
 	l.cfg.Job, err = job.New(spec)
@@ -57,7 +57,7 @@ func TestABaseIsUsedOnlyIfEveryMemberWasEntitledToIt(t *testing.T) {
 			t.Parallel()
 			l := newLoner(t)
 			c.before(l)
-			l.respec(func(s *job.Spec) { s.Keys, s.Files[0].Version = c.keys, `"2"` })
+			l.respec(func(s *job.Spec) { s.Keys, s.Files.Slice()[0].Version = c.keys, `"2"` })
 			expect := func(when string) {
 				f, _, err := baseOpener(l.cfg.Out, l.cfg.Job, depot.ShareableFiles(l.cfg.Out, l.cfg.Job), nil)(0)
 				if err == nil {

@@ -31,7 +31,7 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 	ownBase := func(piece int) bool {
 		file := cfg.Job.Layout.Piece(piece).File
 		source, hinted := drafter.Source(file)
-		return !hinted || source.Name == cfg.Job.Files[file].Name
+		return !hinted || source.Name == cfg.Job.Files.At(file).Name
 	}
 	last := func(piece int) []byte {
 		if kept.Patching.Last == nil || !ownBase(piece) {

@@ -42,8 +42,8 @@ func guessedMarks(names, told depot.Names) (marks []mark) {
 
 // setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
 func (n *Node) setMarks(complete bool) {
-	for file := 0; file < len(n.job.Files) && n.cfg.ReadTwice && !complete; file++ {
-		if n.job.Files[file].Size > 0 && !n.job.Unguarded(file) {
+	for file := 0; file < n.job.Files.Len() && n.cfg.ReadTwice && !complete; file++ {
+		if n.job.Files.Size(file) > 0 && !n.job.Unguarded(file) {
 			n.depot.Mark(depot.Marks{Exposed: true})
 			break
 		}

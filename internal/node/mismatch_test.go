@@ -18,8 +18,8 @@ func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
 	for _, given := range []bool{false, true} {
 		l := newLoner(t)
 		spec := l.cfg.Job.Spec
-		spec.Files = slices.Clone(spec.Files)
-		spec.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
+		spec.Files = dataset.ListOf(spec.Files.Clone())
+		spec.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
 		var err error
 		l.cfg.Job, err = job.New(spec)
 		l.must(err)
@@ -55,8 +55,8 @@ func (w onWarning) Write(line []byte) (int, error) {
 func TestAMismatchIsOnTheDiskBeforeItIsTold(t *testing.T) {
 	l := newLoner(t)
 	spec := l.cfg.Job.Spec
-	spec.Files = slices.Clone(spec.Files)
-	spec.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
+	spec.Files = dataset.ListOf(spec.Files.Clone())
+	spec.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
 	var err error
 	l.cfg.Job, err = job.New(spec)
 	l.must(err)

@@ -42,7 +42,7 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	noted, err := depot.ReadSums(j, cfg.Home)
 	dropped := false
 	for n, was := range noted {
-		if f := j.Files[n]; was.FailedAs(f) && !was.Dropped {
+		if f := j.Files.At(n); was.FailedAs(f) && !was.Dropped {
 			cfg.Log.Warn("the vault no longer shows this peer the checksum that this file failed, or never did; fetching it afresh", "file", f.Name)
 			dropped = true
 			first, end := j.Layout.FilePieces(n)
@@ -60,7 +60,7 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 
 // noteOwnSums comes before a job's first read. A job that waives the sums leaves none for the next.
 func noteOwnSums(cfg Config) error {
-	if cfg.Home == "" || !depot.KeepsSums(cfg.Job) || !slices.ContainsFunc(cfg.Job.Files, depot.HasWeakSum) && !cfg.SumsWaived {
+	if cfg.Home == "" || !depot.KeepsSums(cfg.Job) || !cfg.Job.Files.ContainsFunc(depot.HasWeakSum) && !cfg.SumsWaived {
 		return nil
 	}
 	return depot.NoteSums(cfg.Job, cfg.Home, nil)
@@ -85,15 +85,15 @@ func newPeerSums(cfg Config) (h peerSums) {
 		return h
 	}
 	own := sha256.New()
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		if depot.HasWeakSum(f) {
 			fmt.Fprintln(own, f.Name, f.Checksum)
 		}
 	}
-	if h.known = wire.CheckOf(dataset.Hash(own.Sum(nil))); slices.ContainsFunc(j.Files, depot.HasWeakSum) {
+	if h.known = wire.CheckOf(dataset.Hash(own.Sum(nil))); j.Files.ContainsFunc(depot.HasWeakSum) {
 		h.answer = sync.OnceValue(func() []byte { return sumFrames(j) })
 	}
-	h.asks = cfg.Home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
+	h.asks = cfg.Home != "" && j.Files.ContainsFunc(func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
 	h.answers, h.fresh = map[step.LinkID][]byte{}, map[int]dataset.Checksum{}
 	return h
 }

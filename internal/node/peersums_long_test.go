@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,7 +65,7 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 			l.must(err)
 			spec := job.Spec{Peers: 2, ChunkSize: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}}
 			for n := range 3000 {
-				spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("f%04d", n), Size: 1, Version: "1"})
+				spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprintf("f%04d", n), Size: 1, Version: "1"}))
 			}
 			ctx, stop := context.WithCancelCause(t.Context())
 			start := func(name, listen string) teller {
@@ -83,16 +82,16 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 				e := teller{&Node{cfg: cfg, job: j, peerSums: newPeerSums(cfg), sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), stop: stop}, stop}
 				e.machine = e
 				e.mesh, err = mesh.Listen(mesh.Config{Network: mesh.Network{Listen: listen}, Roster: roster, Identity: identity,
-					PieceSize: 1, MaxPoll: wire.MaxPoll(len(spec.Files)), Handler: e})
+					PieceSize: 1, MaxPoll: wire.MaxPoll(spec.Files.Len()), Handler: e})
 				l.must(err)
 				e.mesh.Start()
 				t.Cleanup(e.mesh.Close)
 				return e
 			}
 			asks := start("asks", "127.0.0.1:0")
-			spec.Files = slices.Clone(spec.Files)
-			for n := range spec.Files {
-				spec.Files[n].Checksum = dataset.NewChecksum(dataset.CRC32, fmt.Sprintf("%08x", n)).WithParts(strings.Repeat("5242880,", 750) + "1")
+			spec.Files = dataset.ListOf(spec.Files.Clone())
+			for n := range spec.Files.Len() {
+				spec.Files.Slice()[n].Checksum = dataset.NewChecksum(dataset.CRC32, fmt.Sprintf("%08x", n)).WithParts(strings.Repeat("5242880,", 750) + "1")
 			}
 			tells := start("tells", addr)
 			if visit {
@@ -105,7 +104,7 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 			}
 			j, err := depot.WithHeardSums(asks.job, asks.cfg.Home)
 			if l.must(err); !maps.Equal(depot.WeakSums(j).Sums, depot.WeakSums(tells.job).Sums) {
-				t.Errorf("it has noted %d sums of %d, or wrong ones", len(depot.WeakSums(j).Sums), len(spec.Files))
+				t.Errorf("it has noted %d sums of %d, or wrong ones", len(depot.WeakSums(j).Sums), spec.Files.Len())
 			}
 		})
 	}

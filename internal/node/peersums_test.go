@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 
 	"mete/internal/dataset"
@@ -22,16 +21,16 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 	}{
 		"the same job":  {func(*job.Spec) {}, sum},
 		"a new seed":    {func(s *job.Spec) { s.Seed = "2" }, sum},
-		"a new version": {func(s *job.Spec) { s.Files[0].Version = "2" }, dataset.Checksum{}},
+		"a new version": {func(s *job.Spec) { s.Files.Slice()[0].Version = "2" }, dataset.Checksum{}},
 	} {
 		spec := j.Spec
-		spec.Files = slices.Clone(spec.Files)
+		spec.Files = dataset.ListOf(spec.Files.Clone())
 		c.change(&spec)
 		next, err := job.New(spec)
 		l.must(err)
 		got, err := depot.WithHeardSums(next, l.cfg.Out)
-		if l.must(err); got.ID != next.ID || got.Files[0].Checksum != c.want {
-			t.Errorf("%s: it has %+v, or another name", name, got.Files[0].Checksum)
+		if l.must(err); got.ID != next.ID || got.Files.At(0).Checksum != c.want {
+			t.Errorf("%s: it has %+v, or another name", name, got.Files.At(0).Checksum)
 		}
 	}
 }
@@ -39,20 +38,20 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 func TestAPathOrETagThatIsNotUTF8OutlastsTheRecords(t *testing.T) {
 	l := newLoner(t)
 	spec, sum := l.cfg.Job.Spec, dataset.NewChecksum(dataset.CRC32, "01020304")
-	spec.Files = slices.Clone(spec.Files)
-	spec.Files[0].Object, spec.Files[0].Version = "/caf\xe9", "\"\xff\""
+	spec.Files = dataset.ListOf(spec.Files.Clone())
+	spec.Files.Slice()[0].Object, spec.Files.Slice()[0].Version = "/caf\xe9", "\"\xff\""
 	j, err := job.New(spec)
 	l.must(err)
 	st, _, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	l.must(st.Close())
 	past, err := depot.ReadPast(l.cfg.Out)
-	if l.must(err); past.Job.ID != j.ID || !past.Job.Files[0].Same(j.Files[0]) {
-		t.Errorf("the record is of another file: %+v", past.Job.Files[0])
+	if l.must(err); past.Job.ID != j.ID || !past.Job.Files.At(0).Same(j.Files.At(0)) {
+		t.Errorf("the record is of another file: %+v", past.Job.Files.At(0))
 	}
 	l.must(depot.NoteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
 	got, err := depot.WithHeardSums(j, l.cfg.Out)
-	if l.must(err); got.Files[0].Checksum != sum {
+	if l.must(err); got.Files.At(0).Checksum != sum {
 		t.Error("its sum is forgotten")
 	}
 }

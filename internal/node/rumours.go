@@ -41,14 +41,14 @@ type rumours struct {
 func (n *Node) heedsRumours(file int) bool {
 	j := n.job
 	return j.Declaration.Byzantine && (j.Liars > 0 || n.cfg.Follows()) && len(j.SealPages) == 0 && n.cfg.Home != "" && !n.cfg.SumsWaived &&
-		j.Files[file].Size > 0 && !j.Files[file].Checksum.Known() && !j.Layout.Packed(file)
+		j.Files.Size(file) > 0 && !j.Files.At(file).Checksum.Known() && !j.Layout.Packed(file)
 }
 
 // isDigested is protocol.Config.Digested. The lock is held.
 func (n *Node) isDigested(piece int) bool {
 	at, late := n.job.Layout.Piece(piece), &n.peerSums.late
 	_, rumoured := late.rumours.pieces[at.File]
-	return !at.Pack && (rumoured || late.sums[at.File].Known() || n.job.Files[at.File].Checksum.Algorithm() == dataset.VaultSHA256)
+	return !at.Pack && (rumoured || late.sums[at.File].Known() || n.job.Files.At(at.File).Checksum.Algorithm() == dataset.VaultSHA256)
 }
 
 // hearRumour is called with the lock held.
@@ -80,7 +80,7 @@ func (n *Node) unnotedRumours() (note map[string]int64) {
 	if r := &n.peerSums.late.rumours; r.unnoted {
 		note, r.unnoted = map[string]int64{}, false
 		for file, piece := range r.pieces {
-			note[n.job.Files[file].Name] = n.job.Layout.Piece(piece).Offset
+			note[n.job.Files.At(file).Name] = n.job.Layout.Piece(piece).Offset
 		}
 	}
 	return note

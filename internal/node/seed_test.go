@@ -27,7 +27,7 @@ func TestAWrongCommandLeavesTheVerdictOnTheSeedsAge(t *testing.T) {
 	}{{"/right", 0, false}, {"/wrong", 48 * time.Hour, true}, {"/right", 48 * time.Hour, false}, {"/wrong", 0, true}} {
 		j, err := job.New(job.Spec{Peers: 200, ChunkSize: 10, PieceChunks: 10, Rule: job.Quorum, Seed: seed, SeedLife: 24 * time.Hour,
 			Declaration: job.Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9},
-			Files:       []dataset.File{{Object: c.object, Size: 1000, Version: "1"}}})
+			Files:       dataset.ListOf([]dataset.File{{Object: c.object, Size: 1000, Version: "1"}})})
 		if err != nil {
 			t.Fatal(err)
 		}

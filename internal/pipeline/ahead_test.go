@@ -12,7 +12,7 @@ func TestAKillFitsInALittleRoomUnderMaxReads(t *testing.T) {
 	t.Parallel()
 	const chunks, room = 20_000, 420
 	for _, pieceChunks := range []int{4, 24, 96} {
-		j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: chunks * 10_000}}, ChunkSize: 10_000, PieceChunks: pieceChunks, Rule: job.Crash})
+		j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Size: chunks * 10_000}}), ChunkSize: 10_000, PieceChunks: pieceChunks, Rule: job.Crash})
 		must(t, err)
 		p := newPacer(j.Layout.PieceSize(), 2, mostAhead(j, chunks+room))
 		if ahead := p.mostPieces * pieceChunks; ahead > room {

@@ -16,7 +16,7 @@ func TestChecksumsThatWaitTakeNoGoroutines(t *testing.T) {
 	const files = 5000
 	spec := job.Spec{Peers: 1, ChunkSize: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}}
 	for n := range files {
-		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("%04d", n), Size: 4})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: fmt.Sprintf("%04d", n), Size: 4}))
 	}
 	j, err := job.New(spec)
 	must(t, err)

@@ -12,7 +12,7 @@ import (
 
 func TestASlowReadThatHasRoomOutlastsOneThatHasNone(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
-		j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: 1 << 16}, {Name: "b", Size: 1 << 20}},
+		j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 1 << 16}, {Name: "b", Size: 1 << 20}}),
 			ChunkSize: 1 << 14, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 		must(t, err)
 		r := newRig(t, j, Config{}, nil)

@@ -52,7 +52,7 @@ func (d *meddledDisk) SetTime(name string, t int64) error {
 func publishMeddled(t *testing.T, meddle func(root, read string)) (out string, done bool, err error) {
 	data := bytes.Repeat([]byte("right"), 2000)
 	files := []dataset.File{{Name: "empty", Version: "1"}, {Name: "table", Size: int64(len(data)), Version: "1", ModTime: 1e18}}
-	j, err := job.New(job.Spec{Peers: 1, Files: files, ChunkSize: len(data), PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf(files), ChunkSize: len(data), PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	must(t, err)
 	out, fs := filepath.Join(t.TempDir(), "out"), &meddledDisk{FS: disk.OS}
 	must(t, os.MkdirAll(state.Dir(out), 0o700))

@@ -70,7 +70,7 @@ func (d *Disk) takeQuarantined(p depot.Private) {
 		sum.Write(data)
 	}
 	if sum.Hex() != p.Sum.Sum() {
-		d.cfg.Log.Info("an earlier run's checksum does not bear out what that run read once, so it is fetched again", "file", d.job.Files[p.File].Name)
+		d.cfg.Log.Info("an earlier run's checksum does not bear out what that run read once, so it is fetched again", "file", d.job.Files.At(p.File).Name)
 		return
 	}
 	roots := maps.Clone(p.Roots)

@@ -107,7 +107,7 @@ func TestAPieceThatRotsWhileItIsWithheldIsNotCalledSaved(t *testing.T) {
 
 // The table has two pages, and the second piece's root lies across both.
 func TestUnderASealOneReadIsNotCalledSavedBeforeItsPage(t *testing.T) {
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: 80}, {Size: 64, Seal: true}}, ChunkSize: 40, PieceChunks: 1,
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 80}, {Size: 64, Seal: true}}), ChunkSize: 40, PieceChunks: 1,
 		Rule: job.Seal, SealPages: make([]dataset.Hash, 2), Declaration: job.Declaration{Risk: 0.5}})
 	must(t, err)
 	s := newRig(t, j, Config{ReadTwice: true}, nil)

@@ -63,7 +63,7 @@ func (*rig) Republish()                     {}
 
 // twoPieces returns a job of one file, in two pieces of one chunk of four bytes.
 func twoPieces(t *testing.T) *job.Job {
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 8, Version: `"1"`}}, ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Size: 8, Version: `"1"`}}), ChunkSize: 4, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	must(t, err)
 	return j
 }

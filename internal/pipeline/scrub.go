@@ -28,7 +28,7 @@ func (d *Disk) scrub() {
 // CheckShapes checks what no piece covers: each file's length, and a tree's empty files,
 // empty folders and links. If one is wrong it has the copy published again, which repairs them all.
 func (d *Disk) CheckShapes() {
-	for _, f := range d.job.Files {
+	for f := range d.job.Files.Values() {
 		if f.Seal || !d.isMisshapen(f) {
 			continue
 		}

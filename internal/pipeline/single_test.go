@@ -31,7 +31,7 @@ func (s *flipsOnce) Open(ctx context.Context, f dataset.File, off, n int64) (*so
 // A spot check that was damaged would have this peer convict a sound one, and be convicted for that in turn.
 func TestASingleChunkIsReadTwiceWhereReadsMayBeDamaged(t *testing.T) {
 	j := twoPieces(t)
-	j.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, "")
+	j.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.SHA256, "")
 	v := newRig(t, j, Config{ReadTwice: true, Source: &flipsOnce{Source: new(memorySource)}}, nil).vault
 	r := newRequest(t.Context(), 0)
 	defer r.end()

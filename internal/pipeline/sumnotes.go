@@ -59,11 +59,11 @@ func (s *SumNotes) judged(kept *depot.Depot, file int, match bool) (now bool) {
 	}
 	if !match {
 		why := facts.SumFailed
-		if s.resolved.SumsGiven && s.resolved.Job.Files[file].Checksum.Trusted() {
+		if s.resolved.SumsGiven && s.resolved.Job.Files.At(file).Checksum.Trusted() {
 			why = facts.HashFailed
 		}
 		kept.RetractFile(why, file)
-		s.untold = append(s.untold, s.resolved.Job.Files[file])
+		s.untold = append(s.untold, s.resolved.Job.Files.At(file))
 	}
 	if now = (news || !match) && time.Since(s.hurried) > syncEvery; now {
 		s.hurried = time.Now()
@@ -81,11 +81,11 @@ func (s *SumNotes) save() {
 	s.unnoted = false
 	files, judged := s.resolved.Job.Files, map[string]int{}
 	for file := range s.failing {
-		judged[files[file].Name] = file
+		judged[files.At(file).Name] = file
 	}
 	err := depot.EditSums(s.resolved.Home, func(noted *depot.NotedSum) bool {
 		if file, ok := judged[noted.Name]; ok {
-			if *noted = (depot.NotedSum{File: files[file]}); s.failing[file] {
+			if *noted = (depot.NotedSum{File: files.At(file)}); s.failing[file] {
 				noted.Checksum = dataset.Checksum{}
 			}
 		}

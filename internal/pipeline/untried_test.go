@@ -41,7 +41,7 @@ func TestTheCoreIsToldWhichMatchesWereNotComputed(t *testing.T) {
 		"one that is left to reader": {right.WithPresumed(true), right, 2, true},
 	} {
 		file := dataset.File{Size: int64(len(data)), Version: `"1"`, Checksum: c.listed}
-		j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{file}, ChunkSize: 4, PieceChunks: c.pieceChunks, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+		j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{file}), ChunkSize: 4, PieceChunks: c.pieceChunks, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 		must(t, err)
 		file.Checksum = c.actual
 		var cfg Config

@@ -83,7 +83,7 @@ func (v *Vault) fill(r *pieceRead) error {
 func (v *Vault) readExtents(r *request, extents []dataset.Extent, data []byte, arrived func(int)) error {
 	ranges := make([]source.Range, len(extents))
 	for i, e := range extents {
-		if ranges[i] = (source.Range{File: v.job.Files[e.File], Offset: e.Offset, Buf: e.Of(data)}); arrived != nil {
+		if ranges[i] = (source.Range{File: v.job.Files.At(e.File), Offset: e.Offset, Buf: e.Of(data)}); arrived != nil {
 			ranges[i].Progress = func(n int) { arrived(e.At + n) }
 		}
 	}
@@ -181,7 +181,7 @@ func (v *Vault) checkWholeFiles(piece *pieceRead, read *step.PieceRead) error {
 	r := piece.request
 	var failed []dataset.Extent
 	for e := range v.job.Layout.Extents(read.Piece) {
-		if f := v.job.Files[e.File]; f.Checksum.Known() && int64(e.Size) == f.Size && v.depot.Fills(piece.Reading, e.File) {
+		if f := v.job.Files.At(e.File); f.Checksum.Known() && int64(e.Size) == f.Size && v.depot.Fills(piece.Reading, e.File) {
 			if match, err := v.matches(r.wanted, e.File, e.Of(read.Data)); err != nil {
 				return err
 			} else if !match {

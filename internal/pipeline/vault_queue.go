@@ -245,7 +245,7 @@ func (v *Vault) readLong(run []*pieceRead) (rest []*pieceRead, err error) {
 		})
 	}
 	at, current := v.job.Layout.Piece(run[0].Piece), -1
-	err = v.reader.ReadLong(long.ctx, long.wanted, v.job.Files[at.File], at.Offset, size, func() ([]byte, func(int)) {
+	err = v.reader.ReadLong(long.ctx, long.wanted, v.job.Files.At(at.File), at.Offset, size, func() ([]byte, func(int)) {
 		if current >= 0 {
 			detach[current]()
 			v.finish(run[current])

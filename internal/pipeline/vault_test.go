@@ -38,7 +38,7 @@ func newScriptedVault(t *testing.T, spec job.Spec, cfg Config, files map[string]
 	s := &scriptedVault{files: files, read: map[int]string{}, alter: func(_, body string) io.Reader { return strings.NewReader(body) }}
 	spec.Peers, spec.ChunkSize, spec.Rule = 1, 2, job.Crash
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		spec.Files = append(spec.Files, dataset.File{Name: name, Size: int64(len(files[name])), Version: `"1"`})
+		spec.Files = dataset.ListOf(append(spec.Files.Slice(), dataset.File{Name: name, Size: int64(len(files[name])), Version: `"1"`}))
 	}
 	j, err := job.New(spec)
 	must(t, err)
@@ -154,7 +154,7 @@ func TestOnlyTheDamagedPartOfAPackIsReadAgain(t *testing.T) {
 		"c 0+4": "a 0+3, a 0+3, b 0+1, b 0+1, c 0+4, c 0+4", // its sum does
 	} {
 		s := newPack(t, Config{ReadTwice: true})
-		s.job.Files[2].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256([]byte("ccCC"))))
+		s.job.Files.Slice()[2].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256([]byte("ccCC"))))
 		var once sync.Once
 		s.alter = func(request, body string) io.Reader {
 			if request == damaged {

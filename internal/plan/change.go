@@ -28,7 +28,7 @@ func (q Question) changes(j *job.Job, now Bill) (changes []Change) {
 	try := func(what string, extra float64, change func(*Question)) {
 		changed := q
 		change(&changed)
-		if rule, _, err := job.Choose(changed.Declaration, changed.Files, changed.Sealed, changed.Rule); err == nil {
+		if rule, _, err := job.Choose(changed.Declaration, dataset.ListOf(changed.Files), changed.Sealed, changed.Rule); err == nil {
 			if j, err := changed.job(rule); err == nil {
 				offer(what, changed.forecast(j).Quiet.Bill.Cost.Total+extra)
 			}

@@ -30,7 +30,7 @@ var caughtByAFleet = []mutant{
 		"sim.TestColludersEndorseAForgeryFirst", sim.ErrWrongBytes.Error()},
 	{"an accuser believed", "protocol/verify/evidence.go", "s.judge(e, q.chunk, truth)", "s.judge(e, q.chunk, q.sides[0].Truth.Leaf)",
 		"sim.TestFalseAccusersConvictOnlyThemselves", sim.ErrFramed.Error()},
-	{"a checksum not compared", "protocol/verify/files.go", "if e.Sum != s.Job.Files[e.File].Checksum.Sum() {", "if false {",
+	{"a checksum not compared", "protocol/verify/files.go", "if e.Sum != s.Job.Files.At(e.File).Checksum.Sum() {", "if false {",
 		"sim.TestAWrongHashEndsInFailure", sim.ErrWrongBytes.Error()},
 	{"no reading back in a stall", "protocol/poll/read.go", "\ts.ReadBack()\n", "\t_ = s\n",
 		"sim.TestTheLevelUncoversSmuggledForgeries", sim.ErrStuck.Error()},

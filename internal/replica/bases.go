@@ -44,7 +44,7 @@ func Recover(ctx context.Context, out string) (*Replica, error) {
 
 // hasAll reports whether every piece of the dataset is settled, and it has some.
 func (r *Replica) hasAll() bool {
-	for file, f := range r.Job.Files {
+	for file, f := range r.Job.Files.All() {
 		if !r.hasWhole(file) && !f.Seal {
 			return false
 		}
@@ -60,7 +60,7 @@ func (r *Replica) dropFalseRepairs(ctx context.Context) error {
 		return nil
 	}
 	repairs, output := both[0].newStoredReader(false), r.newStoredReader(false)
-	for file, f := range r.Job.Files {
+	for file, f := range r.Job.Files.All() {
 		_, staged, err := present(repairs.path(file))
 		if staged && !f.Seal && !repairs.matches(ctx, file) && output.matches(ctx, file) {
 			err = state.Fenced(r.out).Remove(repairs.path(file))

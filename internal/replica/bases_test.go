@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/store"
@@ -14,7 +15,7 @@ import (
 
 func TestTheCopyIsFoundThoughAnotherIsPublishedMeanwhile(t *testing.T) {
 	t.Parallel()
-	first, next := newJob(t, nil), newJob(t, func(s *job.Spec) { s.Files = s.Files[:2] })
+	first, next := newJob(t, nil), newJob(t, func(s *job.Spec) { s.Files = dataset.ListOf(s.Files.Slice()[:2]) })
 	out := save(t, first, first.Layout.Pieces(), true)
 	inherit(t, out, next)
 	publish := sync.OnceFunc(func() {

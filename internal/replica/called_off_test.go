@@ -36,8 +36,8 @@ func TestAReadThatWasCalledOffOutlastsAStricterDeclaration(t *testing.T) {
 
 func TestAnOwnReadOutlastsASealThatGivesItsFileAnotherVersion(t *testing.T) {
 	t.Parallel()
-	direct := func(s *job.Spec) { oneFile(s); byDirectRule(s); s.Files[0].Object = "/a" }
-	sealed, all := newJob(t, underSeal(20, "1")), content(newJob(t, direct).Files[0])
+	direct := func(s *job.Spec) { oneFile(s); byDirectRule(s); s.Files.Slice()[0].Object = "/a" }
+	sealed, all := newJob(t, underSeal(20, "1")), content(newJob(t, direct).Files.At(0))
 	var table []byte
 	for piece := range 5 {
 		root := sealed.Root(piece, all[200*piece:][:200])

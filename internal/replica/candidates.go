@@ -73,7 +73,7 @@ func (c *candidate) ReadAt(buf []byte, offset int64) (int, error) {
 
 // newFileImport gathers a file's facts. Those that the job's own log lacks are added to it.
 func (h *importer) newFileImport(file int) (*fileImport, error) {
-	b := &fileImport{importer: h, file: file, is: &h.job.Files[file]}
+	b := &fileImport{importer: h, file: file, is: h.job.Files.Ref(file)}
 	b.first, b.end = h.job.Layout.FilePieces(file)
 	foreign, err1 := h.known.foreign.Of(file)
 	own, err2 := h.known.own.Of(file)

@@ -23,8 +23,8 @@ func byDirectRule(s *job.Spec) { s.Rule = job.Direct }
 
 func byHashes(s *job.Spec) {
 	s.Rule = job.Checksum
-	for n, f := range s.Files {
-		s.Files[n].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(content(f))))
+	for n, f := range s.Files.All() {
+		s.Files.Slice()[n].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(content(f))))
 	}
 }
 
@@ -155,12 +155,15 @@ func TestARemnantDoesNotBecomeAnOwnRead(t *testing.T) {
 
 func TestFilesAreFoundByTheirContent(t *testing.T) {
 	t.Parallel()
-	rotated := func(s *job.Spec) { byHashes(s); s.Files[0].Name, s.Files = "b/c", s.Files[:1] }
+	rotated := func(s *job.Spec) {
+		byHashes(s)
+		s.Files.Slice()[0].Name, s.Files = "b/c", dataset.ListOf(s.Files.Slice()[:1])
+	}
 	sealed := func(rule job.Rule, pieceChunks int, name string) func(*job.Spec) {
 		return func(s *job.Spec) {
 			s.Rule, s.PieceChunks, s.SealPages = rule, pieceChunks, []dataset.Hash{{byte(pieceChunks)}}
-			s.Files = []dataset.File{{Name: name, Size: 1000, Version: fmt.Sprint(pieceChunks / 20)},
-				{Name: "seal", Size: int64(100 / pieceChunks * sha256.Size), Seal: true}}
+			s.Files = dataset.ListOf([]dataset.File{{Name: name, Size: 1000, Version: fmt.Sprint(pieceChunks / 20)},
+				{Name: "seal", Size: int64(100 / pieceChunks * sha256.Size), Seal: true}})
 		}
 	}
 	for name, c := range map[string]struct {
@@ -179,7 +182,7 @@ func TestFilesAreFoundByTheirContent(t *testing.T) {
 		"and a new name":             {sealed(job.Seal, 20, "a"), sealed(job.Seal, 50, "b"), 5, 0, 1000},
 		"in mid-sync":                {sealed(job.Seal, 20, "a"), sealed(job.Seal, 50, "b"), 3, 0, 600},
 		"and the direct rule":        {sealed(job.Direct, 20, "a"), sealed(job.Direct, 50, "a"), 5, 0, 1000},
-		"a hash in a seal's place":   {sealed(job.Seal, 20, "a"), func(s *job.Spec) { byHashes(s); s.Files[0].Object = "/a" }, 5, 0, 1000},
+		"a hash in a seal's place":   {sealed(job.Seal, 20, "a"), func(s *job.Spec) { byHashes(s); s.Files.Slice()[0].Object = "/a" }, 5, 0, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			was, j := newJob(t, c.was), newJob(t, c.is)
@@ -189,7 +192,7 @@ func TestFilesAreFoundByTheirContent(t *testing.T) {
 			}
 			imported, err := takeUp(t.Context(), out, j, depot.Policy{}, nil)
 			check(t, err)
-			got, all := 0, content(was.Files[0])
+			got, all := 0, content(was.Files.At(0))
 			work(t, out, j, func(d *depot.Depot) {
 				for piece, end := j.Layout.FilePieces(0); piece < end; piece++ {
 					at := j.Layout.Piece(piece)

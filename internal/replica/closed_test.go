@@ -56,7 +56,7 @@ func TestUnfinishedJobsThatHoldNothingMoreDoNotPileUp(t *testing.T) {
 	t.Parallel()
 	out := filepath.Join(t.TempDir(), "out")
 	release := func(n int) *job.Job {
-		return newJob(t, func(s *job.Spec) { s.Files[1].Version = fmt.Sprint("release ", n) })
+		return newJob(t, func(s *job.Spec) { s.Files.Slice()[1].Version = fmt.Sprint("release ", n) })
 	}
 	stray := func() string { return filepath.Join(state.StagePath(out), "notes") }
 	for n := range 9 {
@@ -85,7 +85,7 @@ func TestAnUnfinishedJobWithOtherBytesUnderTheSameVersionStays(t *testing.T) {
 	t.Parallel()
 	out := filepath.Join(t.TempDir(), "out")
 	for n := range 7 {
-		j := newJob(t, func(s *job.Spec) { s.Files[1].Version = fmt.Sprint("release ", n) })
+		j := newJob(t, func(s *job.Spec) { s.Files.Slice()[1].Version = fmt.Sprint("release ", n) })
 		first, end := j.Layout.FilePieces(0)
 		if n > 1 {
 			inherit(t, out, j)

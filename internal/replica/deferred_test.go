@@ -10,7 +10,9 @@ import (
 
 func TestADeferredVersionGivesAFileThatNoNewerHas(t *testing.T) {
 	t.Parallel()
-	with := func(version string) *job.Job { return newJob(t, func(s *job.Spec) { s.Files[0].Version = version }) }
+	with := func(version string) *job.Job {
+		return newJob(t, func(s *job.Spec) { s.Files.Slice()[0].Version = version })
+	}
 	older, newer := Defer(save(t, with("older"), 21, true)), open(t, save(t, with("newer"), 21, true))
 	if older.Job != nil || Defer(save(t, with("older"), 20, true)) != nil {
 		t.Error("a stand-in has a list of files, or is for an unfinished copy")

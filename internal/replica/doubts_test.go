@@ -22,7 +22,7 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 	plain := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
 	sealed := func(s *job.Spec) {
 		s.Rule, s.SealPages = job.Seal, make([]dataset.Hash, 7)
-		s.Files = append(s.Files, dataset.File{Size: 21 * sha256.Size, Seal: true})
+		s.Files = dataset.ListOf(append(s.Files.Slice(), dataset.File{Size: 21 * sha256.Size, Seal: true}))
 	}
 	const pieces, size = 10, 100 // of the first file
 	for name, c := range map[string]struct {
@@ -68,8 +68,8 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 	t.Parallel()
 	for _, mtime := range []bool{false, true} {
-		dated := func(s *job.Spec) { s.Files[0].Dated = mtime }
-		stale := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") }
+		dated := func(s *job.Spec) { s.Files.Slice()[0].Dated = mtime }
+		stale := func(s *job.Spec) { s.Files.Slice()[0].Checksum = s.Files.At(0).Checksum.WithSum("aa") }
 		out, want := save(t, newJob(t, all(withHashes, dated, stale)), 5, true), 500
 		if mtime { // then the hash is all that shows a change
 			want = 0
@@ -91,7 +91,7 @@ func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed b
 			}
 			readAs(t, d, j, piece, data)
 		}
-		if failed && j.Files[0].Checksum.Trusted() {
+		if failed && j.Files.At(0).Checksum.Trusted() {
 			d.RetractFile(facts.HashFailed, 0)
 		} else if failed {
 			d.RetractFile(facts.SumFailed, 0)
@@ -109,10 +109,10 @@ func succeed(t *testing.T, out string, j *job.Job) {
 func jobKinds() map[string]func(*job.Spec) {
 	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
 	weak := func(s *job.Spec) {
-		s.Files[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(content(s.Files[0]))))
+		s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(content(s.Files.At(0)))))
 	}
-	presumed := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithPresumed(true) }
-	stale := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") }
+	presumed := func(s *job.Spec) { s.Files.Slice()[0].Checksum = s.Files.At(0).Checksum.WithPresumed(true) }
+	stale := func(s *job.Spec) { s.Files.Slice()[0].Checksum = s.Files.At(0).Checksum.WithSum("aa") }
 	noLiars := func(s *job.Spec) { s.Declaration.Liars = 0 }
 	return map[string]func(*job.Spec){
 		"no liars": all(withHashes, noLiars), "no liars+stale": all(withHashes, noLiars, stale), "no liars+presumed": all(withHashes, noLiars, presumed),
@@ -122,7 +122,7 @@ func jobKinds() map[string]func(*job.Spec) {
 		"checksum": withHashes, "checksum+stale": all(withHashes, stale),
 		"seal": func(s *job.Spec) {
 			s.Rule, s.SealPages = job.Seal, make([]dataset.Hash, 7)
-			s.Files = append(s.Files, dataset.File{Size: 21 * sha256.Size, Seal: true})
+			s.Files = dataset.ListOf(append(s.Files.Slice(), dataset.File{Size: 21 * sha256.Size, Seal: true}))
 		},
 	}
 }
@@ -343,10 +343,10 @@ func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 		"the operator owns up":    {wasWrong: true},
 	} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
-		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
+		dated := func(s *job.Spec) { s.Files.Slice()[0].Dated = c.mtime }
 		weak := func(s *job.Spec) {
 			if c.waived {
-				s.Files[0].Checksum = dataset.NewChecksum(dataset.CRC32C, "00000000")
+				s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.CRC32C, "00000000")
 			}
 		}
 		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated, weak)), 5, false, c.failed)
@@ -408,7 +408,7 @@ func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
 		out := save(t, newJob(t, func(s *job.Spec) { s.Declaration.Liars = 0 }), 1, true)
 		sealed := newJob(t, func(s *job.Spec) {
 			s.Rule, s.Declaration.Liars, s.PieceChunks, s.SealPages = job.Seal, liars, 20, make([]dataset.Hash, 2)
-			s.Files = append(s.Files, dataset.File{Size: 11 * sha256.Size, Seal: true})
+			s.Files = dataset.ListOf(append(s.Files.Slice(), dataset.File{Size: 11 * sha256.Size, Seal: true}))
 		})
 		succeed(t, out, sealed)
 		work(t, out, sealed, func(d *depot.Depot) {
@@ -439,8 +439,8 @@ func TestOneDamagedByteAndAFirstHashCostOnePiece(t *testing.T) {
 		{was: "crash", is: "crash+hash", mtime: true},
 		{was: "crash+stale", is: "crash+hash", settled: 9}, // which the hash will check
 	} {
-		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") })
-		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
+		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files.Slice()[0].Checksum = s.Files.At(0).Checksum.WithSum("aa") })
+		dated := func(s *job.Spec) { s.Files.Slice()[0].Dated = c.mtime }
 		out := save(t, newJob(t, all(kinds[c.was], dated)), 21, true)
 		rot(t, filepath.Join(out, "a"), 0)
 		succeed(t, out, newJob(t, all(kinds[c.is], dated)))

@@ -117,7 +117,7 @@ func TestAPieceThatBeganUnprovedCostsEachChunkOnce(t *testing.T) {
 func TestAWrongHashCostsNoReadThatWasNotWrittenYet(t *testing.T) {
 	t.Parallel()
 	c := &chain{T: t, out: filepath.Join(t.TempDir(), "out")}
-	small := func(s *job.Spec) { s.Files[0].Size = 25 }
+	small := func(s *job.Spec) { s.Files.Slice()[0].Size = 25 }
 	right := newJob(t, small)
 	work(t, c.out, right, func(d *depot.Depot) {
 		_, data := truth(right, 0)
@@ -128,7 +128,7 @@ func TestAWrongHashCostsNoReadThatWasNotWrittenYet(t *testing.T) {
 	wrong := newJob(t, func(s *job.Spec) {
 		small(s)
 		byHashes(s)
-		s.Files[0].Checksum = s.Files[1].Checksum
+		s.Files.Slice()[0].Checksum = s.Files.At(1).Checksum
 	})
 	inherit(t, c.out, wrong)
 	work(t, c.out, wrong, func(d *depot.Depot) {

@@ -20,9 +20,9 @@ func TestAFileThatWasSavedWithNoSumIsHeldToItsFirstOne(t *testing.T) {
 	for _, seed := range []string{"", "another"} {
 		j := newJob(t, func(s *job.Spec) {
 			small(s)
-			s.Seed, s.Files[0].Checksum = seed, dataset.NewChecksum(dataset.VaultMD5, "").WithPresumed(true)
+			s.Seed, s.Files.Slice()[0].Checksum = seed, dataset.NewChecksum(dataset.VaultMD5, "").WithPresumed(true)
 		})
-		for actual, kept := range map[dataset.Checksum]bool{sumOf(content(j.Files[0])): true, {}: true, sumOf(nil): false} {
+		for actual, kept := range map[dataset.Checksum]bool{sumOf(content(j.Files.At(0))): true, {}: true, sumOf(nil): false} {
 			out := save(t, was, was.Layout.Pieces(), true)
 			policy := depot.Policy{ConfirmSum: func(dataset.File) (dataset.Checksum, error) { return actual, nil }}
 			_, err := takeUp(t.Context(), out, j, policy, nil)

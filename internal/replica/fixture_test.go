@@ -66,7 +66,7 @@ func openDepot(t *testing.T, out string, j *job.Job, p depot.Policy) (*depot.Dep
 func truth(j *job.Job, piece int) (store.Piece, []byte) {
 	var data []byte
 	for e := range j.Layout.Extents(piece) {
-		data = append(data, content(j.Files[e.File])[e.Offset:][:e.Size]...)
+		data = append(data, content(j.Files.At(e.File))[e.Offset:][:e.Size]...)
 	}
 	return store.Piece{Index: piece, Root: j.Root(piece, data), Settled: true}, data
 }
@@ -203,5 +203,5 @@ func has(d *depot.Depot, j *job.Job, chunk int64) bool {
 
 // anotherTree makes a job that no finished copy can serve in place.
 func anotherTree(s *job.Spec) {
-	s.Seed, s.Files = "next", append(s.Files, dataset.File{Name: "new and empty"})
+	s.Seed, s.Files = "next", dataset.ListOf(append(s.Files.Slice(), dataset.File{Name: "new and empty"}))
 }

@@ -17,8 +17,8 @@ func TestSavedPiecesStaySettled(t *testing.T) {
 	for name, c := range map[string]struct{ was, is func(*job.Spec) }{
 		"beside a new twin": {byHashes, func(s *job.Spec) {
 			byHashes(s)
-			s.Files = slices.Insert(s.Files, 1, s.Files[0])
-			s.Files[1].Name, s.Files[1].Version = "a2", "2"
+			s.Files = dataset.ListOf(slices.Insert(s.Files.Slice(), 1, s.Files.At(0)))
+			s.Files.Slice()[1].Name, s.Files.Slice()[1].Version = "a2", "2"
 		}},
 		"where no liar is allowed for": {func(s *job.Spec) { byHashes(s); byCrashRule(s) }, func(s *job.Spec) { byHashes(s); s.Declaration.Liars = 0 }},
 	} {
@@ -34,11 +34,11 @@ func TestSavedPiecesStaySettled(t *testing.T) {
 func underSeal(pieceChunks int, version string) func(*job.Spec) {
 	return func(s *job.Spec) {
 		s.Rule, s.PieceChunks, s.SealPages = job.Seal, pieceChunks, []dataset.Hash{{version[0]}}
-		s.Files = []dataset.File{{Name: "a", Size: 1000, Version: "seal:" + version}, {Name: "seal", Size: int64(100 / pieceChunks * len(dataset.Hash{})), Seal: true}}
+		s.Files = dataset.ListOf([]dataset.File{{Name: "a", Size: 1000, Version: "seal:" + version}, {Name: "seal", Size: int64(100 / pieceChunks * len(dataset.Hash{})), Seal: true}})
 	}
 }
 
-func oneFile(s *job.Spec) { s.Files = s.Files[:1] }
+func oneFile(s *job.Spec) { s.Files = dataset.ListOf(s.Files.Slice()[:1]) }
 
 func TestAGuessDoesNotDisplaceTheFinishedCopy(t *testing.T) {
 	t.Parallel()
@@ -107,12 +107,15 @@ func TestTheDirectRuleRecordsNoGuessThatItsSealRefutes(t *testing.T) {
 func TestAGuessOfTheDirectRuleDoesNotOutliveItsSeal(t *testing.T) {
 	t.Parallel()
 	direct := func(s *job.Spec) { oneFile(s); byDirectRule(s) }
-	other := func(s *job.Spec) { direct(s); s.Files[0].Name, s.Files[0].Version, s.PieceChunks = "b", "2", 20 }
+	other := func(s *job.Spec) {
+		direct(s)
+		s.Files.Slice()[0].Name, s.Files.Slice()[0].Version, s.PieceChunks = "b", "2", 20
+	}
 	was := newJob(t, direct)
 	out, policy := save(t, was, 1, true), depot.Policy{Host: "vault"}
 	sealed := newJob(t, func(s *job.Spec) {
 		other(s)
-		s.SealPages, s.Files = []dataset.Hash{{1}}, append(s.Files, dataset.File{Name: "seal", Size: 160, Seal: true})
+		s.SealPages, s.Files = []dataset.Hash{{1}}, dataset.ListOf(append(s.Files.Slice(), dataset.File{Name: "seal", Size: 160, Seal: true}))
 	})
 	_, err := takeUp(t.Context(), out, sealed, depot.Policy{Host: "vault", SealEntries: make([]byte, 160)}, nil)
 	check(t, err)
@@ -142,13 +145,13 @@ func TestTheBeginningOfAHashedFilesPieceDoesNotPassForReadTwice(t *testing.T) {
 
 func TestAGuessEndangersNothingThatIsKnownToBeRight(t *testing.T) {
 	t.Parallel()
-	listed := func(s *job.Spec) { oneFile(s); byCrashRule(s); s.Files[0].Object = "/a" }
+	listed := func(s *job.Spec) { oneFile(s); byCrashRule(s); s.Files.Slice()[0].Object = "/a" }
 	for name, c := range map[string]struct {
 		is    func(*job.Spec)
 		piece int // that must not be guessed
 	}{
 		"in its file, under a hash":  {func(s *job.Spec) { byHashes(s); listed(s) }, 1},
-		"in its piece, under a seal": {func(s *job.Spec) { listed(s); file := s.Files[0]; underSeal(50, "2")(s); s.Files[0] = file }, 0},
+		"in its piece, under a seal": {func(s *job.Spec) { listed(s); file := s.Files.At(0); underSeal(50, "2")(s); s.Files.Slice()[0] = file }, 0},
 	} {
 		known, guess := save(t, newJob(t, listed), 1, true), save(t, newJob(t, underSeal(20, "1")), 3, true)
 		out := filepath.Join(t.TempDir(), "out")
@@ -192,7 +195,7 @@ func TestTheDirectRuleFindsASealedFileUnderAnOlderFilesName(t *testing.T) {
 	sealed := func(page byte, versions ...string) *job.Job {
 		return newJob(t, func(s *job.Spec) {
 			s.Rule, s.SealPages = job.Direct, []dataset.Hash{{page}}
-			s.Files = []dataset.File{{Name: "a", Size: 100, Version: versions[0]}, {Name: "b", Size: 100, Version: versions[1]}, {Name: "seal", Size: 64, Seal: true}}
+			s.Files = dataset.ListOf([]dataset.File{{Name: "a", Size: 100, Version: versions[0]}, {Name: "b", Size: 100, Version: versions[1]}, {Name: "seal", Size: 64, Seal: true}})
 		})
 	}
 	was, j := sealed(1, "latest", "previous"), sealed(2, "new", "latest")

@@ -12,8 +12,8 @@ import (
 // moverFrom saves a copy from one host, and returns a function that imports it into a job on another.
 func moverFrom(t *testing.T, etag func(size int64) string) (move func(mirror bool) error) {
 	j := newJob(t, func(s *job.Spec) {
-		for n, f := range s.Files {
-			s.Files[n].Version = etag(f.Size)
+		for n, f := range s.Files.All() {
+			s.Files.Slice()[n].Version = etag(f.Size)
 		}
 	})
 	shelved := saveUnder(t, j, depot.Policy{Host: "a"}, j.Layout.Pieces(), true)

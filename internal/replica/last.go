@@ -51,7 +51,7 @@ func (h *importer) listLast(file int, was dataset.File) {
 // a new checksum may be all that shows the change. A part of a read is never Final, and must not pass for one of the new version.
 // A guess does not show that its version was finished, since it may be an older read that was restated.
 func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool {
-	is, judge := &h.job.Files[file], h.known.judge
+	is, judge := h.job.Files.Ref(file), h.known.judge
 	var sealedOver, finished []*dataset.File
 	for _, f := range all {
 		was := f.File
@@ -79,7 +79,7 @@ func (h *importer) beginAsLast() (patched []string, err error) {
 		at := slices.IndexFunc(versions, func(v *lastVersion) bool { return v.there })
 		if at < 0 {
 			continue
-		} else if patched = append(patched, h.job.Files[file].Name); h.begun[file] {
+		} else if patched = append(patched, h.job.Files.At(file).Name); h.begun[file] {
 			continue
 		}
 		begun, err := h.store.BeginAsLast(disk.OS, file, versions[at].Size)

@@ -50,7 +50,7 @@ func (l *Lending) ReadExtent(piece int, e dataset.Extent, buf []byte) error {
 }
 
 func (l *Lending) read(e dataset.Extent, buf []byte) error {
-	file := &l.copy.Job.Files[e.File]
+	file := l.copy.Job.Files.Ref(e.File)
 	if file.Seal {
 		table, err := l.table()
 		copy(buf, table[min(e.Offset, int64(len(table))):])

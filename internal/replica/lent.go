@@ -57,8 +57,8 @@ func sizeClue(name string, size int64) clue {
 
 // wanted returns the files that the job lacks and could prove. The direct rule believes nothing but its own reads.
 func (h *importer) wanted() (files []int) {
-	for file := 0; file < len(h.job.Files) && h.known != nil && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
-		if f := &h.job.Files[file]; !f.Seal && h.lacksFile(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
+	for file := 0; file < h.job.Files.Len() && h.known != nil && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
+		if f := h.job.Files.Ref(file); !f.Seal && h.lacksFile(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
 			files = append(files, file)
 		}
 	}
@@ -98,7 +98,7 @@ func resolved(dirs []string) (roots []string) {
 func (h *importer) findByName(root string, wanted []int) (elsewhere []int) {
 	var mu sync.Mutex
 	_ = disk.Each(disk.OS, len(wanted), func(fsys disk.FS, n int) error {
-		f := &h.job.Files[wanted[n]]
+		f := h.job.Files.Ref(wanted[n])
 		info, there, _ := presentIn(fsys, disk.Join(root, f.Name))
 		if there && (info.Size == f.Size || h.job.Rule == job.Seal && !h.job.Layout.Packed(wanted[n])) { // a seal finds single pieces too
 			h.lent.add(lent{root, f.Name}, wanted[n:n+1])
@@ -116,7 +116,7 @@ func (h *importer) findByName(root string, wanted []int) (elsewhere []int) {
 func (h *importer) findBySize(root string, wanted []int) {
 	missing := map[clue][]int{}
 	for _, file := range wanted {
-		c := sizeClue(h.job.Files[file].Name, h.job.Files[file].Size)
+		c := sizeClue(h.job.Files.At(file).Name, h.job.Files.Size(file))
 		missing[c] = append(missing[c], file)
 	}
 	if len(missing) > 0 {
@@ -150,7 +150,7 @@ func (h *importer) findOnRecord(roots []string, wanted []int) {
 	}
 	missing, bases := map[clue][]int{}, map[string]bool{}
 	for _, file := range wanted {
-		f := &h.job.Files[file]
+		f := h.job.Files.Ref(file)
 		for _, c := range append(proofs(f), sizeClue(f.Name, f.Size)) {
 			missing[c] = append(missing[c], file)
 		}
@@ -171,7 +171,7 @@ func (h *importer) findOnRecord(roots []string, wanted []int) {
 					return false
 				}
 			}
-			if c := sizeClue(was.Name, was.Size); missing[c] != nil && !canCompare(was, h.job.Files[missing[c][0]], cutAlike) {
+			if c := sizeClue(was.Name, was.Size); missing[c] != nil && !canCompare(was, h.job.Files.At(missing[c][0]), cutAlike) {
 				mu.Lock()
 				defer mu.Unlock()
 				alike[c] = append(alike[c], lent{root, strings.Clone(was.Name)})
@@ -207,9 +207,9 @@ func (h *importer) takeOffers(ctx context.Context) error {
 	}
 	byFile := h.matchOffers(ctx)
 	h.lent.files = nil
-	return h.store.Each(len(h.job.Files), func(fsys disk.FS, file int) error {
+	return h.store.Each(h.job.Files.Len(), func(fsys disk.FS, file int) error {
 		for _, from := range byFile[file] {
-			t := &taking{fileImport: &fileImport{importer: h, file: file, is: &h.job.Files[file]}, fsys: fsys}
+			t := &taking{fileImport: &fileImport{importer: h, file: file, is: h.job.Files.Ref(file)}, fsys: fsys}
 			if t.first, t.end = h.job.Layout.FilePieces(file); !h.lacksFile(file) {
 				break
 			} else if err := t.takeLent(ctx, from); err != nil {
@@ -224,7 +224,7 @@ func (h *importer) takeOffers(ctx context.Context) error {
 func (h *importer) matchOffers(ctx context.Context) map[int][]lent {
 	byFile, bySum, kinds := map[int][]lent{}, map[dataset.Checksum][]int{}, map[int64][]dataset.ChecksumFields{}
 	for _, file := range h.wanted() {
-		f := &h.job.Files[file]
+		f := h.job.Files.Ref(file)
 		if bySum[f.Checksum] = append(bySum[f.Checksum], file); !slices.Contains(kinds[f.Size], kindOf(f.Checksum)) {
 			kinds[f.Size] = append(kinds[f.Size], kindOf(f.Checksum))
 		}
@@ -233,7 +233,7 @@ func (h *importer) matchOffers(ctx context.Context) map[int][]lent {
 	all := slices.Collect(maps.Keys(h.lent.files))
 	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
 		files := h.lent.files[all[n]]
-		if size := h.job.Files[files[0]].Size; len(files) > 1 {
+		if size := h.job.Files.Size(files[0]); len(files) > 1 {
 			files = nil
 			for _, kind := range kinds[size] {
 				sum := sumOf(ctx, fsys, all[n].path(), kind, size)
@@ -340,7 +340,7 @@ func (t *taking) proveLent(ctx context.Context, f disk.File, buf []byte) (roots 
 func (h *importer) addLent(ctx context.Context, e *earlier) {
 	all, stale := slices.Collect(maps.Keys(h.lent.files)), map[int64]bool{}
 	for file := range h.known.stale.All() { // a store's hashes of the parts may still list such a file's old bytes, unlike a publisher's seal
-		stale[h.job.Files[file].Size] = h.job.PartSize != 0
+		stale[h.job.Files.Size(file)] = h.job.PartSize != 0
 	}
 	_ = h.store.Each(len(all), func(fsys disk.FS, n int) error {
 		if info, there, _ := presentIn(fsys, all[n].path()); there && !stale[info.Size] {

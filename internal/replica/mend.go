@@ -19,7 +19,7 @@ func (r *Replica) MendFrom(ctx context.Context, folder string, p depot.Policy) e
 	sound := *r
 	sound.root = folder
 	stored := sound.newStoredReader(false)
-	for file, f := range r.Job.Files {
+	for file, f := range r.Job.Files.All() {
 		if f.Seal || f.Size == 0 || !stored.matches(ctx, file) {
 			continue
 		} else if _, err := st.Adopt(file, disk.Join(folder, f.Name), false); err != nil {

@@ -15,7 +15,7 @@ func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
 	out, policy := filepath.Join(t.TempDir(), "out"), depot.Policy{Host: "vault"}
 	night := func(version string, rule func(*job.Spec), do func(*job.Job, *depot.Depot)) {
 		j := newJob(t, func(s *job.Spec) {
-			s.Files = []dataset.File{{Name: "a", Size: 10, Version: "1"}, {Name: "b", Size: 10, Version: version}}
+			s.Files = dataset.ListOf([]dataset.File{{Name: "a", Size: 10, Version: "1"}, {Name: "b", Size: 10, Version: version}})
 			s.Packed, s.PackChunks = true, 10
 			rule(s)
 		})
@@ -30,7 +30,7 @@ func TestAnOwnReadOutlastsASealedNightThatChangesItsPack(t *testing.T) {
 	night("1", byDirectRule, finish)
 	night("2", func(s *job.Spec) {
 		s.Rule, s.SealPages = job.Seal, []dataset.Hash{{1}}
-		s.Files = append(s.Files, dataset.File{Name: "seal", Size: 64, Seal: true})
+		s.Files = dataset.ListOf(append(s.Files.Slice(), dataset.File{Name: "seal", Size: 64, Seal: true}))
 	}, finish)
 	night("2", byDirectRule, func(_ *job.Job, d *depot.Depot) {
 		if kept := d.Salvaged(0); len(kept) != 1 || kept[0] == nil {

@@ -25,7 +25,7 @@ type arrivals struct {
 }
 
 func newArrivals(j *job.Job) *arrivals {
-	return &arrivals{make([]byte, len(j.Files)*(j.RootSize()+1)), j.RootSize() + 1}
+	return &arrivals{make([]byte, j.Files.Len()*(j.RootSize()+1)), j.RootSize() + 1}
 }
 
 func (a *arrival) flags() [4]*bool { return [...]*bool{&a.settled, &a.own, &a.confirmed, &a.guess} }
@@ -78,7 +78,7 @@ func (h *importer) recordPacks() {
 		return
 	}
 	h.known.close()
-	records := len(h.job.Files)*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
+	records := h.job.Files.Len()*h.job.RootSize() + len(h.held)*len(dataset.Hash{})
 	background.MakeRoom(2 * records)
 	h.store.ExpectRecords(len(h.held), records)
 	roots, kept := make([]dataset.Hash, 0, dataset.MaxPackFiles), make([]dataset.Hash, 0, dataset.MaxPackFiles)

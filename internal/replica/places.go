@@ -183,7 +183,7 @@ func (k *knowledge) indexOf(log factLog) *facts.Index {
 // learn reads the logs of the job and of all its places.
 func (h *importer) learn() error {
 	j := h.job
-	k := &knowledge{own: facts.NewIndexOf(j), foreign: facts.NewIndexOf(j), renamed: map[string][]int32{}, stale: bitset.New(len(j.Files))}
+	k := &knowledge{own: facts.NewIndexOf(j), foreign: facts.NewIndexOf(j), renamed: map[string][]int32{}, stale: bitset.New(j.Files.Len())}
 	h.known = k
 	own, last := state.At(disk.OS, h.out), ""
 	if h.store != nil {
@@ -209,7 +209,7 @@ func (h *importer) learn() error {
 		}
 		k.logs[at].own = true
 	}
-	names, accounted := dataset.NewIndex(j.Files), bitset.New(len(j.Files))
+	names, accounted := dataset.NewIndex(j.Files), bitset.New(j.Files.Len())
 	find := names.Finder()
 	type sample struct {
 		file    int
@@ -229,7 +229,7 @@ func (h *importer) learn() error {
 		} else if log.last {
 			h.noteLast(file, some)
 		}
-		if some[0].File.Size != j.Files[file].Size {
+		if some[0].File.Size != j.Files.Size(file) {
 			return
 		}
 		if h.bearsOn(file, some) {
@@ -339,8 +339,8 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 	j, k := h.job, h.known
 	sealed, direct := len(j.SealPages) > 0, h.policy.SealEntries != nil
 	var leads []lead
-	for file := range j.Files {
-		if f := &j.Files[file]; !accounted.Has(file) && !f.Seal && h.lacksFile(file) {
+	for file := range j.Files.Len() {
+		if f := j.Files.Ref(file); !accounted.Has(file) && !f.Seal && h.lacksFile(file) {
 			for _, c := range clues(f, sealed, true) {
 				leads = append(leads, lead{c, int32(file)})
 			}
@@ -367,7 +367,7 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 				followed[c] = append(followed[c], was.Name)
 			}
 			for ; first < len(leads) && leads[first].clue == c; first++ {
-				if file := leads[first].file; j.Files[file].Name != was.Name {
+				if file := leads[first].file; j.Files.At(int(file)).Name != was.Name {
 					index.Add(int(file), some)
 					if files := k.renamed[was.Name]; len(files) == 0 || len(files) < mostNames && !slices.Contains(files, file) {
 						k.renamed[was.Name] = append(files, file)
@@ -382,11 +382,11 @@ func (h *importer) findRenamed(names dataset.Index, accounted bitset.Set) error 
 // noteStale goes by an unfinished job's list, which shows a hash under an older version though nothing of that file may have been saved.
 func (h *importer) noteStale(earlier *job.Job, names dataset.Index) {
 	find, none := names.Finder(), new(facts.Evidence)
-	for n := range earlier.Files {
-		was := &earlier.Files[n]
+	for n := range earlier.Files.Len() {
+		was := earlier.Files.Ref(n)
 		if !was.Checksum.Known() {
 			continue
-		} else if file, ok := find(was.Name); ok && was.Version != h.job.Files[file].Version && h.known.judge.Stale(file, facts.Fact{File: was, Why: none}) {
+		} else if file, ok := find(was.Name); ok && was.Version != h.job.Files.At(file).Version && h.known.judge.Stale(file, facts.Fact{File: was, Why: none}) {
 			h.known.stale.Add(file)
 		}
 	}
@@ -408,7 +408,7 @@ func (h *importer) survey(p *place, names dataset.Index) error {
 	h.noteStale(r.Job, names)
 	loose, err := depot.LooseBytes(r.Job, r.out)
 	for file, runs := range loose {
-		if f := r.Job.Files[file]; !f.Seal {
+		if f := r.Job.Files.At(file); !f.Seal {
 			p.loose[f.Name] = runs
 		}
 	}
@@ -420,7 +420,7 @@ func (h *importer) follows(p *place) bool { return h.store != nil && p.root == h
 
 func (h *importer) readRecord(at *place, names dataset.Index) *placeRecord {
 	j, isLast := h.job, h.follows(at)
-	p := &placeRecord{listed: bitset.New(len(j.Files)), otherMode: bitset.New(len(j.Files)), moved: map[int]string{}}
+	p := &placeRecord{listed: bitset.New(j.Files.Len()), otherMode: bitset.New(j.Files.Len()), moved: map[int]string{}}
 	if !at.Published() {
 		return p
 	}
@@ -429,9 +429,9 @@ func (h *importer) readRecord(at *place, names dataset.Index) *placeRecord {
 		return p
 	}
 	var mu sync.Mutex
-	p.alike = bitset.New(len(j.Files))
+	p.alike = bitset.New(j.Files.Len())
 	list := func(file int, was *dataset.File) {
-		is := &j.Files[file]
+		is := j.Files.Ref(file)
 		renamed := j.Rule == job.Seal && was.Name != is.Name && was.Size == is.Size && was.Version == is.Version // a guess, which the seal will judge
 		if renamed || was.Name == is.Name && was.Same(*is) || facts.Proves(is.Checksum) && was.Checksum == is.Checksum {
 			if was.Name != is.Name && !p.listed.Has(file) {

@@ -16,11 +16,11 @@ func TestAFileThatBecomesOnePieceIsHeldToItsPresumedSum(t *testing.T) {
 	for _, packed := range []bool{false, true} {
 		for _, matches := range []bool{false, true} {
 			presumed := func(s *job.Spec) {
-				data := content(s.Files[0])
+				data := content(s.Files.At(0))
 				if byCrashRule(s); !matches {
 					data[0] ^= 1
 				}
-				s.Packed, s.Files[0].Checksum = packed, dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data))).WithPresumed(true)
+				s.Packed, s.Files.Slice()[0].Checksum = packed, dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data))).WithPresumed(true)
 			}
 			out := save(t, newJob(t, presumed), 10, true)
 			for peers := 11; peers <= 12; peers++ { // the second job imports from the first

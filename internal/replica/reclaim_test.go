@@ -16,11 +16,11 @@ func TestFilesInDoubtAreJudgedByTheirFactsAlone(t *testing.T) {
 	for _, rule := range []job.Rule{job.Quorum, job.Crash} {
 		release := func(version string) *job.Job {
 			return newJob(t, func(s *job.Spec) {
-				if s.Files[1].Version = version; rule == job.Crash {
+				if s.Files.Slice()[1].Version = version; rule == job.Crash {
 					s.Rule, s.Declaration = rule, job.Declaration{Beta: 0.3, Risk: 1e-9}
 				}
 				for n := range 30 {
-					s.Files = append(s.Files, dataset.File{Name: fmt.Sprintf("f%02d", n), Size: 5, Version: "1"})
+					s.Files = dataset.ListOf(append(s.Files.Slice(), dataset.File{Name: fmt.Sprintf("f%02d", n), Size: 5, Version: "1"}))
 				}
 			})
 		}

@@ -39,7 +39,7 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 				if all {
 					check(t, os.RemoveAll(out))
 				} else {
-					check(t, os.Remove(filepath.Join(out, was.Files[0].Name)))
+					check(t, os.Remove(filepath.Join(out, was.Files.At(0).Name)))
 				}
 				stopped(t, out, was, 5, c.flipped, false)
 				for range 2 { // a restart changes nothing
@@ -72,7 +72,7 @@ func TestACopyWithARepairThatDiffersTakesNoGuest(t *testing.T) {
 	was, is := newJob(t, kinds["crash+weak"]), newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))
 	for _, flipped := range []bool{false, true} {
 		out := save(t, was, was.Layout.Pieces(), true)
-		check(t, os.Remove(filepath.Join(out, was.Files[0].Name)))
+		check(t, os.Remove(filepath.Join(out, was.Files.At(0).Name)))
 		stopped(t, out, was, 5, flipped, false)
 		if guest := serves(t, out, is); guest == flipped {
 			t.Errorf("where a repair is flipped is %t, the next job is a guest is %t", flipped, guest)

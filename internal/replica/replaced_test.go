@@ -17,13 +17,13 @@ func TestAnUnfinishedVersionIsNotWrittenOver(t *testing.T) {
 	t.Parallel()
 	was, is := newJob(t, underSeal(20, "1")), newJob(t, underSeal(20, "2"))
 	out := save(t, was, 2, true)
-	work(t, out, was, func(d *depot.Depot) { begin(d, 2, content(was.Files[0])[400:450]) })
+	work(t, out, was, func(d *depot.Depot) { begin(d, 2, content(was.Files.At(0))[400:450]) })
 	_, err := takeUp(t.Context(), out, is, depot.Policy{}, nil)
 	check(t, err)
 	work(t, out, is, func(d *depot.Depot) { write(t, d, is, 0, 5) })
 	jobs, err := store.Archived(out)
 	check(t, err)
-	if got, _ := os.ReadFile(open(t, jobs[0].Out).path(0)); string(got[:400]) != string(content(was.Files[0])[:400]) {
+	if got, _ := os.ReadFile(open(t, jobs[0].Out).path(0)); string(got[:400]) != string(content(was.Files.At(0))[:400]) {
 		t.Error("the saved pieces of the last version are gone")
 	}
 }
@@ -68,7 +68,7 @@ func TestReadsUnderAnotherHashAreReadAgainBeforeAnyOthers(t *testing.T) {
 	stopped(t, out, was, 5, false, false)
 	imported, err := takeUp(t.Context(), out, is, depot.Policy{}, nil)
 	check(t, err)
-	if p := imported.Private; open(t, out).hasSettled(0) || len(p) != 1 || len(p[0].Roots) != 5 || p[0].Sum != is.Files[0].Checksum {
+	if p := imported.Private; open(t, out).hasSettled(0) || len(p) != 1 || len(p[0].Roots) != 5 || p[0].Sum != is.Files.At(0).Checksum {
 		t.Errorf("the reads are settled, or %+v wait for the new hash", p)
 	}
 }

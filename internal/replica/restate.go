@@ -61,7 +61,7 @@ func (b *fileImport) restate(f facts.Fact, latest string) (_ facts.Fact, ok bool
 
 // mayRestate reports whether restate could give a fact the version of one of the job's files. It asks the vault nothing.
 func (h *importer) mayRestate(file int, f facts.Fact) bool {
-	is, former := h.job.Files[file], h.policy.FormerVersion
+	is, former := h.job.Files.At(file), h.policy.FormerVersion
 	return f.File.SameByETag(is) || former != nil && (is.Dated || former(is) == f.File.Version)
 }
 

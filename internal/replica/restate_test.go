@@ -16,7 +16,7 @@ func TestAFileIsKnownByItsFormerVersion(t *testing.T) {
 	t.Parallel()
 	for former, want := range map[string]int64{"1": 1000, "another": 0} {
 		out := save(t, newJob(t, oneFile), 10, true)
-		j := newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version, s.Files[0].Dated = "2", true })
+		j := newJob(t, func(s *job.Spec) { oneFile(s); s.Files.Slice()[0].Version, s.Files.Slice()[0].Dated = "2", true })
 		imported, err := takeUp(t.Context(), out, j, depot.Policy{FormerVersion: func(dataset.File) string { return former }}, nil)
 		if check(t, err); imported.Bytes != want {
 			t.Errorf("%d bytes are reused where the former version is %q, not %d", imported.Bytes, former, want)
@@ -29,7 +29,7 @@ func TestAFormerVersionCountsOnlyUntilALaterOneHasBeenSaved(t *testing.T) {
 	out := save(t, newJob(t, oneFile), 10, true)
 	policy := depot.Policy{FormerVersion: func(dataset.File) string { return "1" }}
 	as := func(version string) *job.Job {
-		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version = version })
+		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files.Slice()[0].Version = version })
 	}
 	_, err := takeUp(t.Context(), out, as("1 with a hash"), policy, nil)
 	check(t, err)
@@ -53,18 +53,18 @@ func TestARecordWithNoTimesOfWritingKeepsWhatIsOlderAndSummed(t *testing.T) {
 		"older, by a clock far fast": {written: time.Hour, ahead: 2 * time.Hour, want: 1000},
 	} {
 		plain := newJob(t, oneFile)
-		data, err := os.ReadFile(save(t, plain, 10, true) + "/" + plain.Files[0].Name)
+		data, err := os.ReadFile(save(t, plain, 10, true) + "/" + plain.Files.At(0).Name)
 		check(t, err)
 		uploaded := func(s *job.Spec) {
 			oneFile(s)
-			if s.Files[0].Object, s.Files[0].ModTime = "/a", 5e9; !c.unsummed { // the mtime is the uploader's
-				s.Files[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data)))
+			if s.Files.Slice()[0].Object, s.Files.Slice()[0].ModTime = "/a", 5e9; !c.unsummed { // the mtime is the uploader's
+				s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data)))
 			}
 		}
 		out := save(t, newJob(t, uploaded), 10, true)
 		j := newJob(t, func(s *job.Spec) {
 			uploaded(s)
-			s.Files[0].Written, s.Files[0].Timed = uint32(time.Now().Add(c.written).Unix()), true
+			s.Files.Slice()[0].Written, s.Files.Slice()[0].Timed = uint32(time.Now().Add(c.written).Unix()), true
 		})
 		imported, err := takeUp(t.Context(), out, j, depot.Policy{VaultAhead: c.ahead}, nil)
 		if check(t, err); imported.Bytes != c.want {
@@ -78,7 +78,7 @@ func TestAFormerVersionIsEndedOnlyByOneThatLengthensIt(t *testing.T) {
 	const former, withdrawn = `"aaaaaaaaaaaaaaaaaaaaaaaa"`, `"bbbbbbbbbbbbbbbbbbbbbbbb"`
 	policy := depot.Policy{FormerVersion: func(f dataset.File) string { return dataset.WithoutSum(f.Version) }}
 	as := func(version string) *job.Job {
-		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files[0].Version = version })
+		return newJob(t, func(s *job.Spec) { oneFile(s); s.Files.Slice()[0].Version = version })
 	}
 	for between, want := range map[string]int64{withdrawn: 1000, dataset.WithSum(withdrawn, 1<<20): 1000, dataset.WithSum(former, 1<<20): 0} {
 		first, second := save(t, as(former), 10, true), save(t, as(between), 10, true)

@@ -97,7 +97,7 @@ func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
 		out, j := filepath.Join(t.TempDir(), "out"), newJob(t, jobKinds()[kind])
 		const read, forgotten, unwritten, begun, checked = 1, 2, 3, 4, 5
 		data := func(piece int) []byte {
-			if j.Files[j.Layout.Piece(piece).File].Seal {
+			if j.Files.At(j.Layout.Piece(piece).File).Seal {
 				return bytes.Repeat([]byte{7}, j.Layout.Piece(piece).Size)
 			}
 			_, data := truth(j, piece)
@@ -168,7 +168,7 @@ func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
 		d.Charge(12, 100)
 		begin(d, 1, data[:20])
 	})
-	next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
+	next := newJob(t, func(s *job.Spec) { s.Files.Slice()[1].Version = "2" })
 	inherit(t, out, next)
 	work(t, out, next, func(d *depot.Depot) {
 		if d.Chunk(begun) == nil {
@@ -180,7 +180,7 @@ func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
 // The publisher has kept the file's time and size, so only its new hash shows the change. A peer that took the old chunks for its own reads would sign them.
 func TestAPartOfAReadGoesWithTheFinishedVersionThatItIsOf(t *testing.T) {
 	t.Parallel()
-	byTime := func(s *job.Spec) { s.Files[0].Version = `"3b9aca00-3e8"` }
+	byTime := func(s *job.Spec) { s.Files.Slice()[0].Version = `"3b9aca00-3e8"` }
 	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, byTime)
 	work(t, out, j, func(d *depot.Depot) {
 		_, data := truth(j, 2)
@@ -207,7 +207,7 @@ func TestGuessesAreRankedByTheirAgeAndNotByTheirPlaceInTheLog(t *testing.T) {
 	check(t, err)
 	defer log.Close()
 	for n, version := range []string{"newer", "older"} {
-		was := facts.Key(j.Files[0])
+		was := facts.Key(j.Files.At(0))
 		was.Version = version
 		check(t, log.Add(facts.Fact{File: was, Len: 10, Hasher: job.Hasher{Kind: job.BLAKE3}, Why: &facts.Evidence{Kind: facts.Read, At: int64(-1 - n)}}))
 		check(t, log.Sync())

@@ -22,11 +22,11 @@ func (r *Replica) NoteRetimed(j *job.Job) error {
 	_, err = facts.Scan(log.Folder(), func(record []facts.Fact) {
 		for _, f := range record {
 			file, ok := find(f.File.Name)
-			if !ok || !f.Why.Final || !j.Files[file].Timed || !f.File.SameByETag(j.Files[file]) || f.File.Same(j.Files[file]) || !judge.Unchallenged(f) {
+			if !ok || !f.Why.Final || !j.Files.At(file).Timed || !f.File.SameByETag(j.Files.At(file)) || f.File.Same(j.Files.At(file)) || !judge.Unchallenged(f) {
 				continue
 			}
 			retimed := *f.File
-			retimed.Written = j.Files[file].Written
+			retimed.Written = j.Files.At(file).Written
 			f.File = &retimed
 			_ = log.Add(f) // Sync tells
 		}

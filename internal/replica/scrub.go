@@ -29,7 +29,7 @@ func (r *Replica) Scrub(ctx context.Context, rest func(context.Context, time.Dur
 			}
 		}
 		switch at := layout.Piece(piece); {
-		case r.Job.Files[at.File].Seal:
+		case r.Job.Files.At(at.File).Seal:
 		case at.Pack:
 			stored.eachInPack(ctx, piece, judge)
 		default:

@@ -14,7 +14,7 @@ import (
 func TestASpanHoldsOneVersionHoweverManyItSearches(t *testing.T) {
 	const size, versions = 1 << 20, 8
 	j := newJob(t, func(s *job.Spec) {
-		s.ChunkSize, s.PieceChunks, s.Files = 1<<14, 4, []dataset.File{{Name: "a", Size: size, Version: "1"}}
+		s.ChunkSize, s.PieceChunks, s.Files = 1<<14, 4, dataset.ListOf([]dataset.File{{Name: "a", Size: size, Version: "1"}})
 	})
 	var kept []*Replica
 	for range versions {

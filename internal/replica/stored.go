@@ -47,7 +47,7 @@ func (r *Replica) newStoredReader(digests bool) *storedReader {
 
 // takeBuffer waits for a buffer that can hold any span of a file.
 func (s *storedReader) takeBuffer(file int) []byte {
-	size := int(min(s.Job.Files[file].Size, int64(s.span*s.Job.Layout.PieceSize())))
+	size := int(min(s.Job.Files.Size(file), int64(s.span*s.Job.Layout.PieceSize())))
 	buf := <-s.buffers
 	if len(buf) < size+2*disk.Block {
 		buf = disk.StoredBuffer(size)
@@ -126,7 +126,7 @@ func (s *storedReader) judge(piece int, e *storedExtent) {
 	var root dataset.Hash
 	root, e.part = s.Job.HashExtent(e.Extent, e.data)
 	if e.right = root == s.rootOf(e.File, piece); e.right && s.digests && e.part == nil {
-		e.part = digest.PartOf(s.Job.Files[e.File].Size, e.Offset, e.data)
+		e.part = digest.PartOf(s.Job.Files.Size(e.File), e.Offset, e.data)
 	}
 }
 
@@ -134,7 +134,7 @@ func (s *storedReader) judge(piece int, e *storedExtent) {
 func (s *storedReader) eachInPack(ctx context.Context, piece int, visit func(file int, extents iter.Seq[storedExtent])) {
 	extents := slices.Collect(s.Job.Layout.Extents(piece))
 	reads := make([]disk.BatchRead, len(extents))
-	if size := s.Job.Layout.Piece(piece).Size; len(s.Job.Files) >= disk.BatchFrom && size <= storedSpanBytes {
+	if size := s.Job.Layout.Piece(piece).Size; s.Job.Files.Len() >= disk.BatchFrom && size <= storedSpanBytes {
 		buf := packBuffers.Get().(*[storedSpanBytes]byte)
 		defer packBuffers.Put(buf)
 		for n, e := range extents {
@@ -158,7 +158,7 @@ var packBuffers = sync.Pool{New: func() any { return new([storedSpanBytes]byte) 
 // matches reports whether the disk itself has the bytes on record for a file, and no others.
 func (s *storedReader) matches(ctx context.Context, file int) bool {
 	info, err := disk.OS.Stat(s.path(file))
-	if err != nil || info.Type != 0 || info.Size != s.Job.Files[file].Size || ctx.Err() != nil {
+	if err != nil || info.Type != 0 || info.Size != s.Job.Files.Size(file) || ctx.Err() != nil {
 		return false
 	}
 	for e := range s.extents(ctx, file) {

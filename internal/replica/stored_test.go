@@ -27,7 +27,9 @@ func TestVerifyNamesEachDamagedFileOfALargeTree(t *testing.T) {
 	for i := range disk.BatchFrom {
 		files = append(files, dataset.File{Name: fmt.Sprintf("small/%04d", i), Size: int64(i % 50)})
 	}
-	j := newJob(t, func(s *job.Spec) { s.Files, s.Packed, s.ChunkSize, s.PieceChunks = files, true, 10_000, 48 })
+	j := newJob(t, func(s *job.Spec) {
+		s.Files, s.Packed, s.ChunkSize, s.PieceChunks = dataset.ListOf(files), true, 10_000, 48
+	})
 	out := filepath.Join(t.TempDir(), "out")
 	st, _, err := depot.OpenStore(out, j, depot.Policy{})
 	check(t, err)

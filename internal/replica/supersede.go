@@ -28,7 +28,7 @@ func keyOfFile(f dataset.File) uint64 {
 
 func setOf(j *job.Job) fileSet {
 	set := fileSet{}
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		if !f.Seal && f.Size > 0 {
 			set[keyOfFile(f)] = true
 		}
@@ -39,7 +39,7 @@ func setOf(j *job.Job) fileSet {
 // without returns the files that a job does not have.
 func (s fileSet) without(j *job.Job) fileSet {
 	rest := maps.Clone(s)
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		delete(rest, keyOfFile(f))
 	}
 	return rest
@@ -77,7 +77,7 @@ func markSpared(out string, j *job.Job, places []*place) error {
 // holdsBeyond reports whether a job has saved any of a file that is not in a set.
 func (r *Replica) holdsBeyond(set fileSet) bool {
 	unsynced := r.unsyncedFiles()
-	for file, f := range r.Job.Files {
+	for file, f := range r.Job.Files.All() {
 		if !f.Seal && f.Size > 0 && !set[keyOfFile(f)] && (r.holdsAny(file) || unsynced[file]) && exists(r.path(file)) {
 			return true
 		}
@@ -106,12 +106,12 @@ func (h *importer) redundant(bases []*Replica) (jobs []store.ArchivedJob) {
 func (h *importer) hasAllOf(base *Replica) bool {
 	loose, err := depot.LooseBytes(base.Job, base.out)
 	unsynced, find := base.unsyncedFiles(), dataset.NewIndex(h.job.Files).Finder()
-	for old, was := range base.Job.Files {
+	for old, was := range base.Job.Files.All() {
 		if was.Seal || !base.holdsAny(old) && !unsynced[old] && loose[old] == nil {
 			continue
 		}
 		file, ok := find(was.Name)
-		if !ok || !was.Same(h.job.Files[file]) || h.lacksFile(file) || h.guessed.Has(file) || h.mayDiffer(file, base, old) {
+		if !ok || !was.Same(h.job.Files.At(file)) || h.lacksFile(file) || h.guessed.Has(file) || h.mayDiffer(file, base, old) {
 			return false
 		}
 		// A file that is not settled is on no record unless its whole pack has come.
@@ -126,7 +126,7 @@ func (h *importer) hasAllOf(base *Replica) bool {
 // mayDiffer reports whether an unfinished job may have settled other bytes of a file than the job has taken, as when a vault keeps an ETag.
 func (h *importer) mayDiffer(file int, base *Replica, old int) bool {
 	layout := h.job.Layout
-	if !h.job.HashesFileLike(file, base.Job, old) || h.job.Files[file].Checksum != base.Job.Files[old].Checksum {
+	if !h.job.HashesFileLike(file, base.Job, old) || h.job.Files.At(file).Checksum != base.Job.Files.At(old).Checksum {
 		return true
 	}
 	first, end := layout.FilePieces(file)

@@ -34,7 +34,7 @@ func (h *importer) takeBegunPages(r *Replica) error {
 		return nil
 	}
 	loose, err := depot.LooseBytes(r.Job, r.out)
-	for _, run := range loose[len(r.Job.Files)-1] {
+	for _, run := range loose[r.Job.Files.Len()-1] {
 		chunk := h.job.Layout.Piece(first).FirstChunk + run.Offset/int64(h.job.ChunkSize)
 		for data := range slices.Chunk(run.Data, h.job.ChunkSize) {
 			if piece, _ := h.job.Layout.Locate(chunk); !h.held[piece] && len(data) == h.job.Layout.Chunk(chunk).Size {
@@ -63,7 +63,7 @@ func (h *importer) rebuildTable(kept []byte, finishedAlike bool) error {
 		return nil
 	}
 	first, end := j.Pages()
-	table := make([]byte, j.Files[len(j.Files)-1].Size)
+	table := make([]byte, j.Files.Size(j.Files.Len()-1))
 	copy(table, kept)
 	for piece, root := range h.store.Roots(0, first) {
 		extents := slices.Collect(j.Layout.Extents(piece))
@@ -94,7 +94,7 @@ func (h *importer) rebuildTable(kept []byte, finishedAlike bool) error {
 
 // hasAllData holds at a peer that had finished before the seal came. Too few members may be left to read its table.
 func (h *importer) hasAllData() bool {
-	for file := range len(h.job.Files) - 1 { // the last is the table
+	for file := range h.job.Files.Len() - 1 { // the last is the table
 		if h.lacksFile(file) {
 			return false
 		}

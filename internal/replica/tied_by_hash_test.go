@@ -17,8 +17,8 @@ func TestAnOwnReadOutlastsTheHashThatTiedItsFile(t *testing.T) {
 				j := newJob(t, func(s *job.Spec) {
 					oneFile(s)
 					rule(s)
-					if s.Files[0].Name, s.Files[0].Object = name, "/"+name; hashed {
-						s.Files[0].Checksum = summed.Files[0].Checksum
+					if s.Files.Slice()[0].Name, s.Files.Slice()[0].Object = name, "/"+name; hashed {
+						s.Files.Slice()[0].Checksum = summed.Files.At(0).Checksum
 					}
 				})
 				_, err := takeUp(t.Context(), out, j, policy, nil)

@@ -20,7 +20,7 @@ import (
 // syncTree does what a run of 'mete get' does for a tree with these entries, and returns how many pieces it had to fetch.
 func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 	t.Helper()
-	j := newJob(t, func(s *job.Spec) { s.Files = entries })
+	j := newJob(t, func(s *job.Spec) { s.Files = dataset.ListOf(entries) })
 	imported, err := takeUp(t.Context(), out, j, depot.Policy{}, nil)
 	check(t, err)
 	st, _ := openDepot(t, out, j, depot.Policy{})

@@ -17,15 +17,15 @@ import (
 func (r *Replica) counterparts(j *job.Job) iter.Seq2[int, int] {
 	return func(yield func(file, old int) bool) {
 		byName, byHash := dataset.NewIndex(r.Job.Files).Finder(), map[dataset.Checksum]int{}
-		for old, was := range r.Job.Files {
+		for old, was := range r.Job.Files.All() {
 			if is, _ := dataset.Find(j.Files, was.Name); facts.Proves(was.Checksum) && is.Checksum != was.Checksum {
 				byHash[was.Checksum] = old
 			}
 		}
-		for file, is := range j.Files {
+		for file, is := range j.Files.All() {
 			old, named := byName(is.Name)
 			if named {
-				was := r.Job.Files[old]
+				was := r.Job.Files.At(old)
 				named = was.Same(is) || facts.Relabelled(was, is) || was.Size == is.Size && (was.Object == "" && len(r.Job.SealPages) > 0 || len(j.SealPages) > 0)
 			}
 			if moved, ok := byHash[is.Checksum]; ok && !named {
@@ -48,7 +48,7 @@ func (r *Replica) Unchanged(j *job.Job) (bytes int64) {
 	}
 	resealed := len(j.SealPages) > 0 && !slices.Equal(j.SealPages, r.Job.SealPages)
 	for file, old := range r.counterparts(j) {
-		was, is := r.Job.Files[old], j.Files[file]
+		was, is := r.Job.Files.At(old), j.Files.At(file)
 		sure := was.Same(is)
 		switch {
 		case is.Checksum.Trusted() && was.Checksum == is.Checksum:

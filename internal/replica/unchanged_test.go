@@ -17,17 +17,17 @@ func TestUnchangedCountsNoGuess(t *testing.T) {
 	seal := func(name string) func(*job.Spec) {
 		return func(s *job.Spec) {
 			const pieces = 21
-			s.Rule, s.Files = job.Seal, append(s.Files, dataset.File{Size: pieces * sha256.Size, Seal: true})
+			s.Rule, s.Files = job.Seal, dataset.ListOf(append(s.Files.Slice(), dataset.File{Size: pieces * sha256.Size, Seal: true}))
 			for range (pieces*sha256.Size + 99) / 100 {
 				s.SealPages = append(s.SealPages, sha256.Sum256([]byte(name)))
 			}
 		}
 	}
-	version := func(v string) func(*job.Spec) { return func(s *job.Spec) { s.Files[0].Version = v } }
+	version := func(v string) func(*job.Spec) { return func(s *job.Spec) { s.Files.Slice()[0].Version = v } }
 	summed := func(sum string) func(*job.Spec) {
-		return func(s *job.Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, sum) }
+		return func(s *job.Spec) { s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.SHA256, sum) }
 	}
-	moved := func(s *job.Spec) { s.Files[0].Name, s.Files[0].Object = "0102/a", "/0102/a" }
+	moved := func(s *job.Spec) { s.Files.Slice()[0].Name, s.Files.Slice()[0].Object = "0102/a", "/0102/a" }
 	type changes []func(*job.Spec)
 	for name, c := range map[string]struct {
 		was, is changes

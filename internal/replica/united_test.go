@@ -18,7 +18,7 @@ func TestPiecesFromAnotherMirrorAreKeptOnlyUnderAHash(t *testing.T) {
 	}
 	hashed := func(s *job.Spec) {
 		plain(s)
-		s.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(content(s.Files[0]))))
+		s.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(content(s.Files.At(0)))))
 	}
 	for _, pieces := range []int{5, 10} {
 		for want, next := range map[int64]func(*job.Spec){0: plain, int64(100 * pieces): hashed} {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/intact"
@@ -21,7 +22,7 @@ func publishOver(t *testing.T, out string, j *job.Job) {
 	defer st.Close()
 	for piece := range j.Layout.Pieces() {
 		at := j.Layout.Piece(piece)
-		data := content(j.Files[at.File])[at.Offset:][:at.Size]
+		data := content(j.Files.At(at.File))[at.Offset:][:at.Size]
 		check(t, st.WritePiece(store.Piece{Index: piece, Root: j.Root(piece, data), Settled: true}, data))
 	}
 	_, err = st.Sync()
@@ -32,12 +33,12 @@ func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
 	t.Parallel()
 	for name, sync := range map[string]func(t *testing.T, out string){
 		"a file changed": func(t *testing.T, out string) {
-			publishOver(t, out, newJob(t, func(s *job.Spec) { s.Files[0].Version = "2" }))
+			publishOver(t, out, newJob(t, func(s *job.Spec) { s.Files.Slice()[0].Version = "2" }))
 		},
 		"a file added": func(t *testing.T, out string) {
 			publishOver(t, out, newJob(t, func(s *job.Spec) {
-				s.Files = append(s.Files, s.Files[0])
-				s.Files[3].Name = "new"
+				s.Files = dataset.ListOf(append(s.Files.Slice(), s.Files.At(0)))
+				s.Files.Slice()[3].Name = "new"
 			}))
 		},
 		"pruned": func(t *testing.T, out string) { check(t, store.Discard(nil, out, store.Policy{})) },

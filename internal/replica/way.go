@@ -105,8 +105,8 @@ func (r *Replica) upheld(ctx context.Context, j *job.Job, p depot.Policy) (bool,
 	defer h.close()
 	err := h.learn()
 	if err == nil {
-		err = disk.Each(disk.OS, len(j.Files), func(fsys disk.FS, file int) error {
-			if j.Files[file].Seal || j.Files[file].Size == 0 || ctx.Err() != nil {
+		err = disk.Each(disk.OS, j.Files.Len(), func(fsys disk.FS, file int) error {
+			if j.Files.At(file).Seal || j.Files.Size(file) == 0 || ctx.Err() != nil {
 				return ctx.Err()
 			}
 			return h.auditFile(ctx, fsys, file, r)

@@ -46,7 +46,7 @@ func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, r
 	var read partReader
 	trailer, unfit, err := l.findSeal(ctx, src, func() partReader {
 		l.account = sha256.Sum256(fmt.Append(nil, l.SealFile)) // the data is not known yet
-		read = readerFor(l.account, nil)
+		read = readerFor(l.account, dataset.List{})
 		return read
 	})
 	if unfit != nil || err != nil {
@@ -78,11 +78,11 @@ func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, r
 
 // byChecksums returns the release that the checksums name. They give no sizes, so each file takes a HEAD.
 func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, err error) {
-	sums, err := t.sums.byName(nil)
+	sums, err := t.sums.byName(dataset.List{})
 	if err != nil {
 		return l, err
 	}
-	names := slices.Collect(maps.Keys(t.selectedSums(sums, nil)))
+	names := slices.Collect(maps.Keys(t.selectedSums(sums, dataset.List{})))
 	var missing []string
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Manifest: true}
@@ -94,8 +94,8 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	} else if len(missing) > 0 {
 		return l, uploading{lacksSummed("the vault", missing)}
 	}
-	l.Modes, l.TopMode, l.ModePages = source.TakeModes(ctx, src, l.Files)
-	l.Data, l.Heads = nameData(l.Files), len(l.Files)
+	l.Modes, l.TopMode, l.ModePages = source.TakeModes(ctx, src, l.Files.Slice()) // which changes them in place, as they are not packed yet
+	l.Data, l.Heads = nameData(l.Files), l.Files.Len()
 	return l, nil
 }
 
@@ -109,7 +109,7 @@ func lacksSummed(who string, missing []string) error {
 }
 
 // unreached returns the names that lead to no plain file of a tree, in order. One behind a link that leaves the tree is no part of the copy.
-func unreached(tree []dataset.File, sums map[string]dataset.Checksum) (missing []string) {
+func unreached(tree dataset.List, sums map[string]dataset.Checksum) (missing []string) {
 	for name := range sums {
 		f, ok := dataset.Find(tree, dataset.Follow(tree, name))
 		if outward := f.Link.String() != "" && !dataset.SafeLink(f.Name, f.Link.String()); (!ok || !f.Mode.IsRegular()) && !outward && name != seal.TreeName {

@@ -188,7 +188,7 @@ func TestAManifestIsFetchedPastACache(t *testing.T) {
 		vault, manifest := server.URL+"/", strings.TrimSuffix(server.URL+"/manifest?"+c.query, "?")
 		src, err := source.New(t.Context(), vault, source.Options{})
 		sourcetest.Must(t, err)
-		if l, err := releaseOf(t.Context(), t, src, Terms{Manifests: &Manifests{Vault: vault, Checksums: manifest, ChecksumsAreWhole: true}}); err != nil || len(l.Files) != 2 {
+		if l, err := releaseOf(t.Context(), t, src, Terms{Manifests: &Manifests{Vault: vault, Checksums: manifest, ChecksumsAreWhole: true}}); err != nil || l.Files.Len() != 2 {
 			t.Errorf("%s: the list names %+v: %v", name, l.Files, err)
 		}
 
@@ -358,7 +358,7 @@ func TestAReadThatAHashHasContradictedGetsPastACachesETag(t *testing.T) {
 		ctx, contradicted := source.WithDoubt(t.Context(), "job")
 		contradicted.Raise()
 		got := make([]byte, len(current.text))
-		if err = (&source.Reader{Source: src, ChunkSize: 100}).Read(ctx, l.Files[0], 0, got, nil); err == nil && string(got) != current.text {
+		if err = (&source.Reader{Source: src, ChunkSize: 100}).Read(ctx, l.Files.At(0), 0, got, nil); err == nil && string(got) != current.text {
 			err = fmt.Errorf("the read gave %q", got)
 		}
 		knownbug.Expect(t, "stale-etag-defeats-cache-bypass", err)

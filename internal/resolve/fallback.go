@@ -24,9 +24,9 @@ func (t Terms) takesAnyPage() bool {
 const largestPage = 1 << 20
 
 // CheckNoFallback is checkNoFallback for a listing that no look has made.
-func CheckNoFallback(ctx context.Context, src source.Source, files []dataset.File) (err error) {
+func CheckNoFallback(ctx context.Context, src source.Source, files dataset.List) (err error) {
 	l := Listing{Files: files}
-	if !l.single() || files[0].Size > largestPage {
+	if !l.single() || files.Size(0) > largestPage {
 		return nil
 	} else if l.SealFile, err = sealNext(ctx, src); err != nil {
 		return ctx.Err() // a server that fails on that name does not give one page for all
@@ -43,7 +43,7 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 	if !l.single() || l.trailer != (dataset.Hash{}) {
 		return nil
 	}
-	f, other := l.Files[0], l.SealFile
+	f, other := l.Files.At(0), l.SealFile
 	if f.Size > largestPage || other.Size != f.Size || other.Version != f.Version || other.Object != f.Object+seal.Suffix {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	if err != nil || known && last == "" {
 		return nil
 	}
-	f := l.Files[0]
+	f := l.Files.At(0)
 	same := func(other dataset.File) bool { return other.Version == f.Version && other.Size == f.Size }
 	version := f.Version
 	if same(l.SealFile) {
@@ -130,15 +130,13 @@ func askStranger(ctx context.Context, src source.Source, f dataset.File, suspect
 
 // checkWebPages refuses a web page under a name that is not a page's, unless a seal or a hash will judge its bytes.
 func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error {
-	for i, f := range l.Files {
-		if !f.WebPage {
-			continue
-		} else if f.Size > 0 && !sums[f.Name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.Allow.Has(doubt.WebPage) {
+	for f := range l.Files.Values() {
+		if f.WebPage && f.Size > 0 && !sums[f.Name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.Allow.Has(doubt.WebPage) {
 			return doubt.WebPage.Refuse(fmt.Errorf("%w: it serves %s as a web page, as it would during maintenance; try again later, or "+
 				"give its hash with --sha256 or --checksums", source.ErrUnsupported, f.Object))
 		}
-		l.Files[i].WebPage = false // so that the job's files are as its record has them
 	}
+	l.Files = l.Files.Edit(func(_ int, f *dataset.File) { f.WebPage = false }) // so that the job's files are as its record has them
 	return nil
 }
 

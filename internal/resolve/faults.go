@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,7 +16,7 @@ var ErrNeedsFaults = errors.New("say what peers may do")
 
 // CheckFaults returns ErrNeedsFaults, with both choices and their costs, if only the peers' honesty would keep some file of the copy right.
 func CheckFaults(l Listing, t Terms, peers int) error {
-	i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && (!f.Checksum.Trusted() || f.Checksum.Presumed()) })
+	i := l.Files.IndexFunc(func(f dataset.File) bool { return f.Size > 0 && (!f.Checksum.Trusted() || f.Checksum.Presumed()) })
 	if !t.FaultsUnsaid || peers < 2 || i < 0 || t.Rule == job.Direct || l.Seal != nil && t.usesSeal() {
 		return nil
 	}
@@ -33,7 +32,7 @@ func CheckFaults(l Listing, t Terms, peers int) error {
 	if j.Rule != job.Direct {
 		readers = j.QuorumTable().Quiet()
 	}
-	for n, f := range j.Files {
+	for n, f := range j.Files.All() {
 		if j.Rule == job.Direct || j.ByQuorum(n) {
 			read += uint64(f.Size) * uint64(readers)
 		} else {
@@ -44,5 +43,5 @@ func CheckFaults(l Listing, t Terms, peers int) error {
 	return fmt.Errorf("%s has no hash or seal, so %w. With --faults crash the fleet reads about one copy from the vault (%s), and one lying peer can forge every copy. "+
 		"With --faults byzantine it withstands %.3g%% of the peers lying, and reads about %.0f copies (%s). "+
 		"Or give --seal or --checksums, which need neither; 'mete plan' shows every price",
-		cmp.Or(l.Files[i].Name, "the file"), ErrNeedsFaults, humanize.Bytes(whole), 100*d.Beta, float64(read)/float64(whole), humanize.Bytes(read))
+		cmp.Or(l.Files.At(i).Name, "the file"), ErrNeedsFaults, humanize.Bytes(whole), 100*d.Beta, float64(read)/float64(whole), humanize.Bytes(read))
 }

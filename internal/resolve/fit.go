@@ -76,7 +76,7 @@ func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Term
 // weighUnfit notes whether the data can do without its seal, which is unfit. trailer is nil if that could not be read.
 // A tree cannot, as it may be half uploaded. A single file cannot be a mix, so its stale seal counts as absent.
 func (l *Listing) weighUnfit(ctx context.Context, src source.Source, t Terms, trailer *seal.Trailer, unfit error) error {
-	unhashed := slices.ContainsFunc(l.Files, func(f dataset.File) bool {
+	unhashed := l.Files.ContainsFunc(func(f dataset.File) bool {
 		return f.Size > 0 && !t.Checksums[f.Name].Trusted() && (!f.Checksum.Trusted() || f.Checksum.Presumed())
 	})
 	switch {
@@ -118,7 +118,7 @@ func (l *Listing) addNamed(ctx context.Context, src source.Source, hidden []stri
 
 // fit tries a seal on the files. It returns why the seal is unfit, if it is.
 func (l *Listing) fit(ctx context.Context, trailer *seal.Trailer, t Terms, read partReader) (unfit, err error) {
-	if l.Seal, unfit = trailer.Fit(l.Files, l.SealFile, t.ChunkSize); unfit != nil && t.Marker != "" {
+	if l.Seal, unfit = trailer.Fit(l.Files.Slice(), l.SealFile, t.ChunkSize); unfit != nil && t.Marker != "" {
 		if marker, ok := dataset.Find(l.Files, trailer.Follower()(t.Marker)); ok {
 			return l.fitAround(ctx, marker, trailer, unfit, t.ChunkSize, read)
 		}
@@ -144,8 +144,8 @@ func (l *Listing) fitListed(ctx context.Context, listed Listing, trailer *seal.T
 
 // fitFlat is for a seal that was made when our own vault still followed every link below a URL such as /latest/.
 func (l *Listing) fitFlat(ctx context.Context, trailer *seal.Trailer, was error, t Terms, read partReader) (unfit, err error) {
-	flat := Listing{Files: dataset.Flat(l.Files), SealFile: l.SealFile}
-	if flat.Files == nil {
+	flat := Listing{Files: dataset.ListOf(dataset.Flat(l.Files.Slice())), SealFile: l.SealFile}
+	if flat.Files.Len() == 0 {
 		return was, nil
 	}
 	if unfit, err = flat.fit(ctx, trailer, t, read); unfit != nil || err != nil {
@@ -162,7 +162,7 @@ func (l *Listing) beyond(listed Listing) []dataset.File {
 
 // fitAround tries a seal that does not fit the tree on all of it but the marker. It returns why the seal is still unfit, if it is.
 func (l *Listing) fitAround(ctx context.Context, marker dataset.File, trailer *seal.Trailer, was error, chunkSize int, read partReader) (unfit, err error) {
-	fit, late := trailer.FitBefore(marker, l.Files, l.SealFile, chunkSize)
+	fit, late := trailer.FitBefore(marker, l.Files.Slice(), l.SealFile, chunkSize)
 	if fit == nil {
 		return was, nil
 	} else if marker.Size*int64(len(late)) > seal.MaxMarker {
@@ -185,11 +185,12 @@ func (l *Listing) fitAround(ctx context.Context, marker dataset.File, trailer *s
 
 // addUnlisted gives each name that the listing hid a page, found or not.
 func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []string) (missing []string, err error) {
-	listed, mirrored := l.Files, src.Traits().Mirrored
-	if l.Files, missing, err = source.Unlisted(ctx, src, listed, names); err != nil || len(names) == 0 {
+	listed, mirrored := l.Files.Slice(), src.Traits().Mirrored
+	all, missing, err := source.Unlisted(ctx, src, listed, names)
+	if l.Files = dataset.ListOf(all); err != nil || len(names) == 0 {
 		return nil, err
 	}
-	for _, f := range l.Files {
+	for f := range l.Files.Values() {
 		for len(listed) > 0 && listed[0].Name < f.Name {
 			listed = listed[1:]
 		}

@@ -27,7 +27,7 @@ func TestTheLargestTreesJobFitsIn256MiB(t *testing.T) {
 		files[i] = dataset.File{Name: fmt.Sprintf("file-%07d", i), Size: 1000, Version: fmt.Sprintf(`"%x"`, i)}
 	}
 	roster := &fleet.Roster{Peers: []fleet.Peer{{Key: make(ed25519.PublicKey, ed25519.PublicKeySize)}}}
-	j, _, err := JobOf(Listing{Files: files}, Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 10_000}, roster)
+	j, _, err := JobOf(Listing{Files: dataset.ListOf(files)}, Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 10_000}, roster)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -100,7 +100,7 @@ func TestALaterRunWalksOnceOnlyIfThatShowsAllUnchanged(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			for _, f := range l.Files {
+			for f := range l.Files.Values() {
 				if f.Mode.IsRegular() && f.Size != int64(c.release) {
 					t.Errorf("%s is of release %d, want %d", f.Name, f.Size, c.release)
 				}

@@ -32,7 +32,7 @@ func TestAJobThatWouldNotFitInMemoryIsRefused(t *testing.T) {
 		for i := range roster.Peers {
 			roster.Peers[i].Key = make(ed25519.PublicKey, ed25519.PublicKeySize)
 		}
-		_, _, err := JobOf(Listing{Files: []dataset.File{{Size: c.size, Version: `"x"`}}}, c.terms, roster)
+		_, _, err := JobOf(Listing{Files: dataset.ListOf([]dataset.File{{Size: c.size, Version: `"x"`}})}, c.terms, roster)
 		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "GOMEMLIMIT") {
 			t.Errorf("%s: got %v", name, err)
 		}

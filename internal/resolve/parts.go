@@ -27,22 +27,23 @@ func (l *Listing) askParts(ctx context.Context, vault source.Source, t Terms) er
 	if !t.needsParts() || l.Seal != nil && t.usesSeal() || vault.Traits().Uploads == nil {
 		return nil
 	}
+	files := l.Files.Slice()
 	var uploads map[string]source.Upload
 	if err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		uploads, err = vault.Traits().Uploads(ctx, l.Files)
+		uploads, err = vault.Traits().Uploads(ctx, files)
 		return err
 	}); err != nil || len(uploads) == 0 {
 		return err
 	}
-	for n, f := range l.Files {
+	for n, f := range files {
 		if u, ok := uploads[f.Name]; ok {
-			l.Files[n].Checksum = dataset.NewChecksum(dataset.SHA256OfParts, f.Checksum.Sum()).WithParts(u.Sizes)
+			files[n].Checksum = dataset.NewChecksum(dataset.SHA256OfParts, f.Checksum.Sum()).WithParts(u.Sizes)
 			if l.Heads += u.Requests; u.Advice != "" && !slices.Contains(l.Warnings, u.Advice) {
 				l.Warnings = append(l.Warnings, u.Advice)
 			}
 		}
 	}
-	l.Parts = partsOf(l.Files, uploads)
+	l.Files, l.Parts = dataset.ListOf(files), partsOf(files, uploads)
 	return nil
 }
 

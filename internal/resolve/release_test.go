@@ -85,7 +85,7 @@ func TestALookThatWaitsOnAMaintenancePageSeesItGo(t *testing.T) {
 			}
 			return source.Listing{Files: []dataset.File{f}, Address: "vault/ref"}, beside
 		}}
-		if l := v.find(t, 2); l.Files[0].Version != `"new"` || v.reads > 2 {
+		if l := v.find(t, 2); l.Files.At(0).Version != `"new"` || v.reads > 2 {
 			t.Errorf("it found %+v, for %d reads", l.Files, v.reads)
 		}
 	})

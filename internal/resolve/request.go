@@ -11,8 +11,8 @@ import (
 // altogether: its members wait for each other, so it strands nobody if one stays a while for a follower of other data.
 func request(src source.Source, l Listing, t Terms, seats bool) string {
 	address := src.Traits().Address
-	if address == "" && len(l.Files) > 0 { // a single file at a path
-		address = l.Files[0].Object
+	if address == "" && l.Files.Len() > 0 { // a single file at a path
+		address = l.Files.At(0).Object
 	}
 	if address == "" {
 		return ""

@@ -14,7 +14,7 @@ import (
 )
 
 // throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links. It may return sums itself.
-func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
+func throughLinks(files dataset.List, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
 	followed, linked := splitLinked(sums, dataset.ViaLink(files))
 	for _, name := range slices.Sorted(maps.Keys(linked)) {
 		target := dataset.Follow(files, name)
@@ -46,25 +46,27 @@ func splitLinked(sums map[string]dataset.Checksum, viaLink func(name string) boo
 }
 
 // addChecksums holds each file to the hashes that the user gave, as well as the vault's.
-func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error {
+func (l *Listing) addChecksums(sums map[string]dataset.Checksum) (err error) {
+	if len(sums) == 0 {
+		return nil
+	}
 	used := 0
-	for i := range files {
-		f := &files[i]
+	l.Files = l.Files.Edit(func(_ int, f *dataset.File) {
 		given, ok := sums[f.Name]
-		if !ok {
-			continue
+		if !ok || err != nil {
+			return
 		}
 		used++
-		both, agree := f.Checksum.And(given)
-		if !agree {
-			return fmt.Errorf("the checksum given for %q is not the one that the vault reports (%s); it may belong to another version", f.Name, f.Checksum.Sum())
+		if both, agree := f.Checksum.And(given); agree {
+			f.Checksum = both
+		} else {
+			err = fmt.Errorf("the checksum given for %q is not the one that the vault reports (%s); it may belong to another version", f.Name, f.Checksum.Sum())
 		}
-		f.Checksum = both
-	}
-	if used == 0 && len(sums) > 0 {
+	})
+	if used == 0 {
 		return errors.New("none of the checksums given is for a file of this dataset; --sha256 is for a single file, and names in --checksums are relative to the URL")
 	}
-	return nil
+	return err
 }
 
 // forgetChecksums frees the operator's checksums, which are in Files by now.
@@ -84,7 +86,7 @@ func (l *Listing) sumsGiven() bool { return l.sumsName != dataset.Hash{} }
 // HasOtherChecksums reports whether the operator's checksums have changed since an earlier listing, in a way that bears on its files.
 func (l Listing) HasOtherChecksums(earlier Listing) bool {
 	return l.sumsName != earlier.sumsName &&
-		!slices.EqualFunc(l.Files, earlier.Files, func(a, b dataset.File) bool { return a.Checksum == b.Checksum })
+		!l.Files.EqualFunc(earlier.Files, func(a, b dataset.File) bool { return a.Checksum == b.Checksum })
 }
 
 // A publisher's list names files from the top of the release, which may lie above the vault's URL.
@@ -127,7 +129,7 @@ func lineFor(sums map[string]dataset.Checksum, where, list string) (found string
 
 // forTree returns the checksums by their names in a tree. They are cut down to one of the list's folders
 // if the vault's URL ends in that folder, the tree has no subfolder of that name, and it has some file of that folder.
-func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.File) map[string]dataset.Checksum {
+func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree dataset.List) map[string]dataset.Checksum {
 	if !m.hasChecksums() || m.ChecksumsAreWhole || fileIn(m.Vault) != "" { // a whole list has made the tree, so its names are the tree's
 		return sums
 	}
@@ -151,25 +153,21 @@ func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.Fil
 }
 
 // jobFiles returns the files of the listing's job, without any sums that the operator has waived. The seal's table follows, if
-// withTable is set. After makeJobFiles it takes no memory of its own.
-func (l *Listing) jobFiles(t Terms, withTable bool) []dataset.File {
+// withTable is set.
+func (l *Listing) jobFiles(t Terms, withTable bool) dataset.List {
 	files := l.Files
-	waived := func(f dataset.File) bool { return t.SkipWeakChecksums && f.Checksum.Known() && !f.Checksum.Trusted() }
 	if withTable {
-		table := l.table(t)
-		if files = files[:min(len(files)+1, cap(files))]; len(files) == len(l.Files) || files[len(l.Files)] != table {
-			files = append(slices.Clip(l.Files), table)
-		}
+		files = files.With(l.table(t))
 	}
-	if slices.ContainsFunc(files, waived) {
-		files = slices.Clone(files)
-		for i, f := range files {
-			if waived(f) {
-				files[i].Checksum = dataset.Checksum{}
+	waived := func(f dataset.File) bool { return f.Checksum.Known() && !f.Checksum.Trusted() }
+	if t.SkipWeakChecksums && files.ContainsFunc(waived) {
+		files = files.Changed(func(_ int, f *dataset.File) {
+			if waived(*f) {
+				f.Checksum = dataset.Checksum{}
 			}
-		}
+		})
 	}
-	return slices.Clip(files)
+	return files
 }
 
 func (l *Listing) table(t Terms) dataset.File {
@@ -177,12 +175,4 @@ func (l *Listing) table(t Terms) dataset.File {
 		return l.Seal.PlacelessTable()
 	}
 	return l.Seal.Table
-}
-
-// makeJobFiles puts the seal's table in the spare room after Files, so that the listing and its job are one array.
-func (l *Listing) makeJobFiles(t Terms) {
-	if l.Seal != nil {
-		l.Files = append(l.Files, l.table(t))[:len(l.Files)]
-		l.Seal.Files = l.Files
-	}
 }

@@ -44,7 +44,7 @@ func holesOf(layout *dataset.Layout, zeros bitset.Set) map[string][]disk.Span {
 	holes := map[string][]disk.Span{}
 	for piece := range zeros.All() {
 		at := layout.Piece(piece)
-		name, end := layout.Files[at.File].Name, at.Offset+int64(at.Size)
+		name, end := layout.Files.At(at.File).Name, at.Offset+int64(at.Size)
 		if spans := holes[name]; len(spans) > 0 && spans[len(spans)-1].To == at.Offset {
 			spans[len(spans)-1].To = end
 		} else {

@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"mete/internal/backoff"
@@ -44,16 +43,16 @@ func (r *Runner) awaitRewrite(ctx context.Context, j *job.Job, n *node.Node) *re
 
 // rewritten looks at the vault again, if times of writing are part of j's name. It returns the listing if only those have changed.
 func (r *Runner) rewritten(ctx context.Context, j *job.Job) *resolve.Listing {
-	if !slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Timed }) {
+	if !j.Files.ContainsFunc(func(f dataset.File) bool { return f.Timed }) {
 		return nil
 	}
 	l, err := r.Look(ctx)
-	if err != nil || l.Seal != nil || !r.hasSameETags(l) || slices.EqualFunc(l.Files, r.Listing.Files, dataset.File.Same) {
+	if err != nil || l.Seal != nil || !r.hasSameETags(l) || l.Files.EqualFunc(r.Listing.Files, dataset.File.Same) {
 		return nil
 	}
 	return &l
 }
 
 func (r *Runner) hasSameETags(l resolve.Listing) bool {
-	return slices.EqualFunc(l.Files, r.Listing.Files, func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) })
+	return l.Files.EqualFunc(r.Listing.Files, func(a, b dataset.File) bool { return a.Name == b.Name && a.SameByETag(b) })
 }

@@ -84,7 +84,7 @@ func (u Upload) Snapshot(ctx context.Context, out string) *Snapshot {
 	}
 	s, others := new(Snapshot), lackingFiles(past.Job, lacks)
 	for _, file := range testimony.Suspects(past.Job, misfits[len(misfits)-1]) {
-		now, err := stat(past.Job.Files[file].Name)
+		now, err := stat(past.Job.Files.At(file).Name)
 		if err != nil {
 			return nil
 		}
@@ -146,7 +146,7 @@ func Lacking(out string) (files []dataset.File) {
 }
 
 func lackingFiles(j *job.Job, lacks []bool) (files []dataset.File) {
-	for n, f := range j.Files {
+	for n, f := range j.Files.All() {
 		if first, end := j.Layout.FilePieces(n); !f.Seal && slices.Contains(lacks[first:end], true) {
 			files = append(files, f)
 		}

@@ -16,7 +16,7 @@ import (
 // A Fit is what a seal says of the data that it was made for.
 type Fit struct {
 	// Files are the vault's, as the seal's Notes amend them.
-	Files []dataset.File
+	Files dataset.List
 	// TopMode has the permissions of the tree's top folder, or 0 if they are unknown.
 	TopMode fs.FileMode
 	// Whole says that the publisher's own folder was consulted for those notes.
@@ -50,7 +50,7 @@ func (f *Fit) WithoutFiles() *Fit {
 		return nil
 	}
 	rest := *f
-	rest.Files, rest.folders = nil, nil
+	rest.Files, rest.folders = dataset.List{}, nil
 	return &rest
 }
 
@@ -75,7 +75,7 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
 		return nil, fmt.Errorf("the seal makes a link of %q, which would not lead to all that the vault serves there; run 'mete seal' again", lost[0])
 	}
-	return t.fit(files, file, chunkSize)
+	return t.fit(dataset.ListOf(files), file, chunkSize)
 }
 
 var errOffline = errors.New("the seal was made without a URL, so no listing can show whether it is stale; " +
@@ -95,7 +95,7 @@ func (t *Trailer) madeFor(listed []dataset.File, file dataset.File) bool {
 }
 
 // fit checks that the seal's table has a hash for each piece of the files.
-func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
+func (t *Trailer) fit(files dataset.List, file dataset.File, chunkSize int) (*Fit, error) {
 	if err := t.CheckChunks(chunkSize); err != nil {
 		return nil, err
 	}
@@ -148,11 +148,12 @@ func beside(files []dataset.File, seal dataset.File) bool {
 }
 
 // Versions hashes what a vault says of its files, less their place in it and the modes of folders.
-func Versions(files []dataset.File) dataset.Hash {
+func Versions[L dataset.Listed](files L) dataset.Hash {
 	return versionsAs(files, func(version string) string { return version })
 }
 
-func versionsAs(files []dataset.File, as func(version string) string) dataset.Hash {
+func versionsAs[L dataset.Listed](listed L, as func(version string) string) dataset.Hash {
+	files := dataset.ListOf(listed)
 	h := dataset.NewLineHash()
 	for f := range dataset.EachWithoutFolderModes(files) {
 		h.Hex(f.Name).Number(f.Size).Hex(as(f.Version)).Mode(f.Mode).Hex(f.Link.String()).End()

@@ -122,7 +122,7 @@ func TestAHistoryLeadsFromEachEarlierSealThatItKeeps(t *testing.T) {
 	for _, n := range []night{nights[len(nights)-3], now} { // so a patched listing is patched again
 		listing, _ = n.trailer.NextListing(listing, int64(len(n.seal)), historyChunk, n.changes)
 		got, err := n.trailer.Release(listing, historyChunk)
-		if want, _ := n.trailer.Release(n.listing, historyChunk); err != nil || !slices.Equal(got.Files, want.Files) {
+		if want, _ := n.trailer.Release(n.listing, historyChunk); err != nil || !slices.Equal(got.Files.Slice(), want.Files.Slice()) {
 			t.Fatalf("the patched listing differs (%v)", err)
 		}
 	}

@@ -71,11 +71,11 @@ func TestASealHoldsTheWholeListing(t *testing.T) {
 		t.Errorf("the listing has\n%s", strings.Join(got, "\n"))
 	}
 	release, err := trailer.Release(listing, 50)
-	if must(t, err); len(release.Files) != len(want) || !release.Vouches(seal[:release.Table.Size], 50) {
+	if must(t, err); release.Files.Len() != len(want) || !release.Vouches(seal[:release.Table.Size], 50) {
 		t.Errorf("the release is %+v", release)
 	}
 
-	if _, _, err := read(t, seal, 50, release.Files); !errors.Is(err, errOffline) {
+	if _, _, err := read(t, seal, 50, release.Files.Slice()); !errors.Is(err, errOffline) {
 		t.Errorf("no listing can show that it is not stale, but: %v", err)
 	}
 }
@@ -88,7 +88,7 @@ func TestAFileKeepsItsVersionWhileItKeepsItsBytes(t *testing.T) {
 		trailer, listing := listingOf(t, sealOffline(t, file, ScanOptions{}))
 		release, err := trailer.Release(listing, 50)
 		must(t, err)
-		return release.Files[0].Version
+		return release.Files.At(0).Version
 	}
 	if a, b, c := version("one"), version("two"), version("one"); a == b || a != c {
 		t.Errorf("the versions are %s, %s and %s", a, b, c)
@@ -102,7 +102,7 @@ func TestASealOfAnEarlierReleaseFitsAndIsReused(t *testing.T) {
 	must(t, err)
 	private := dataset.File{Name: "b", Mode: fs.ModeDir | 0o700} // which vaults did not list then
 	fit, _, err := read(t, old, 50, slices.Insert(slices.Clone(tree), 1, private))
-	if must(t, err); len(fit.Files) != 5 || fit.Files[0].Mode != 0o755 || fit.Files[1] != private || fit.Files[4].Link.String() != "a" {
+	if must(t, err); fit.Files.Len() != 5 || fit.Files.At(0).Mode != 0o755 || fit.Files.At(1) != private || fit.Files.At(4).Link.String() != "a" {
 		t.Errorf("the files are %+v", fit.Files)
 	}
 	s := Subject{Listed: tree, ChunkSize: 50, PieceChunks: 2, Notes: Notes{Links: map[string]string{"l": "a"}, Modes: []fs.FileMode{0o755, 0o644, 0o600, 0}}}
@@ -194,8 +194,8 @@ func FuzzListing(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, file := range release.Files {
-			single := len(release.Files) == 1 && file.Name == "" && file.Mode.IsRegular()
+		for file := range release.Files.Values() {
+			single := release.Files.Len() == 1 && file.Name == "" && file.Mode.IsRegular()
 			if !single && !dataset.ValidName(file.Name) || !file.Mode.IsDir() && dataset.HasBelow(release.Files, file.Name) {
 				t.Fatalf("accepted %+v", release.Files)
 			}
@@ -204,8 +204,8 @@ func FuzzListing(f *testing.F) {
 }
 
 func entriesIn(listing []byte) (entries []Entry, err error) {
-	files, err := collectListing(listing)
-	for _, f := range files {
+	files, err := collectListing(listing, nil)
+	for f := range files.Values() {
 		e := Entry{f, f.ModTime}
 		e.ModTime = 0
 		entries = append(entries, e)

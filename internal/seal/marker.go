@@ -89,15 +89,16 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 // AddMarker completes a fit from FitBefore with the next of its files, and the bytes of that.
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
 	before := f.Files
-	if f.Files, err = dataset.MakeTree(append(append(dataset.NewList(len(before)+2), before...), marker)); err != nil {
+	files, err := dataset.MakeTree(append(before.Clone(), marker))
+	if err != nil {
 		return err
 	}
-	f.Files, err = withFolders(f.Files, func(_ int, name string) dataset.File {
+	files, err = withFolders(files, func(_ int, name string) dataset.File {
 		sealed, _ := dataset.Find(before, name)
 		listed, _ := dataset.Find(f.folders, name)
 		return dataset.File{Mode: dataset.BothAllow(sealed.Mode, listed.Mode), ModTime: cmp.Or(sealed.ModTime, listed.ModTime)}
 	})
-	if len(data) > 0 {
+	if f.Files = dataset.ListOf(files); len(data) > 0 {
 		f.Markers = append(f.Markers, marker.Name)
 		f.MarkerChunks += dataset.CountChunks([]dataset.File{marker}, chunkSize)
 	}
@@ -129,6 +130,7 @@ func (f *Fit) AddHidden(hidden []dataset.File, sums map[string]dataset.Checksum,
 		}
 		f.Markers, f.MarkerRoots = slices.Insert(f.Markers, at, file.Name), slices.Insert(f.MarkerRoots, len(f.MarkerRoots)-after, root)
 	}
-	f.Files, err = dataset.MakeTree(slices.Concat(f.Files, hidden))
+	files, err := dataset.MakeTree(slices.Concat(f.Files.Slice(), hidden))
+	f.Files = dataset.ListOf(files)
 	return err
 }

@@ -7,12 +7,12 @@ import (
 )
 
 // Narrow returns the fit for some of f's files. The table stays whole, as the trailer vouches only for whole pages.
-func (f *Fit) Narrow(part []dataset.File, chunkSize int) *Fit {
+func (f *Fit) Narrow(part dataset.List, chunkSize int) *Fit {
 	narrow := *f
 	narrow.Files, narrow.Markers, narrow.MarkerRoots, narrow.folders = part, nil, nil, nil
 	roots, entries := f.MarkerRoots, 0
-	for n, file := range f.Files {
-		pieces := int(dataset.CountChunks(f.Files[n:n+1], f.PieceChunks*chunkSize))
+	for file := range f.Files.Values() {
+		pieces := int(dataset.ChunksIn(file.Size, f.PieceChunks*chunkSize))
 		switch _, kept := dataset.Find(part, file.Name); {
 		case slices.Contains(f.Markers, file.Name):
 			if kept {

@@ -34,7 +34,11 @@ func ParseLast(b []byte) (*Last, error) {
 	}
 	l := &Last{Before: before, Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, Whole: t.Whole(), Mounted: t.index.Mounted, SkipsDenied: t.index.SkipsDenied,
 		format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
-	at, decode, weigh := t.filesSection(), collectListing, listingWeight
+	at, weigh := t.filesSection(), listingWeight
+	decode := func(listing []byte) ([]dataset.File, error) {
+		files, err := collectListing(listing, nil)
+		return files.Slice(), err
+	}
 	if !t.HasListing() {
 		decode, weigh = importRecords, jsonWeight
 	}

@@ -206,7 +206,7 @@ func FuzzTrailer(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := dataset.Tree(fit.Files); err != nil {
+		if _, err := dataset.Tree(fit.Files.Slice()); err != nil {
 			t.Errorf("accepted %+v: %v", fit.Files, err)
 		}
 	})

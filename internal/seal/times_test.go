@@ -38,10 +38,10 @@ func TestASealGivesThePublishersTimes(t *testing.T) {
 	must(err)
 	alone, err := ParseLast(sealed)
 	must(err)
-	if len(beside.Files) != len(own) || len(alone.files) != len(own) {
+	if beside.Files.Len() != len(own) || len(alone.files) != len(own) {
 		t.Fatalf("it has %+v, and %+v", beside.Files, alone.files)
 	}
-	for i, f := range beside.Files {
+	for i, f := range beside.Files.All() {
 		if want := own[f.Name]; f.ModTime != time.Unix(want.Unix(), 0).UnixNano() || alone.files[i].ModTime != want.UnixNano() {
 			t.Errorf("%q has the time %d by the trailer and %d by the listing, not %d", f.Name, f.ModTime, alone.files[i].ModTime, want.UnixNano())
 		}

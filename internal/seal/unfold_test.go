@@ -78,7 +78,7 @@ func TestASealOfATreeWithNoBytesIsPaddedToItsWeight(t *testing.T) {
 	if err := Write(&seal, Subject{Listed: files, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
 		t.Fatal(err)
 	}
-	if fit, err := readRelease(seal.Bytes()); err != nil || len(fit.Files) != len(files) {
+	if fit, err := readRelease(seal.Bytes()); err != nil || fit.Files.Len() != len(files) {
 		t.Fatal(err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 )
 
@@ -115,34 +116,41 @@ func (s *Selection) Named() []string {
 var ErrUnmet = errors.New("nothing was synced")
 
 // Apply returns the selected part of a dataset.Tree, with the folders above it, and warnings of what may be mistakes.
-func (s *Selection) Apply(tree []dataset.File) (part []dataset.File, warnings []string, err error) {
+func (s *Selection) Apply(tree dataset.List) (part dataset.List, warnings []string, err error) {
 	if err := s.checkNamed(tree); err != nil {
-		return nil, nil, err
+		return dataset.List{}, nil, err
 	}
-	above := map[string]bool{}
-	for _, f := range slices.Backward(tree) { // so that a folder follows its contents
+	above, chosen := map[string]bool{}, bitset.New(tree.Len())
+	for i := tree.Len() - 1; i >= 0; i-- { // so that a folder follows its contents
+		f := tree.At(i)
 		if f.Mode.IsDir() && !above[f.Name] && (dataset.HasBelow(tree, f.Name) || !s.Has(f.Name+"/")) || !f.Mode.IsDir() && !s.Has(f.Name) {
 			continue
 		}
-		part = append(part, f)
+		chosen.Add(i)
 		for dir := path.Dir(f.Name); dir != "." && !above[dir]; dir = path.Dir(dir) {
 			above[dir] = true
 		}
 	}
-	slices.Reverse(part)
-	if !slices.ContainsFunc(part, func(f dataset.File) bool { return f.Mode.IsRegular() }) {
-		return nil, nil, fmt.Errorf("--include, --exclude and --files-from select no file, so %w; globs match paths below the URL, and a folder is written 'NAME/**'", ErrUnmet)
+	packer := dataset.NewPacker(chosen.Count(0, tree.Len()))
+	for i, f := range tree.All() {
+		if chosen.Has(i) {
+			packer.Add(f)
+		}
+	}
+	part = packer.List()
+	if !part.ContainsFunc(func(f dataset.File) bool { return f.Mode.IsRegular() }) {
+		return dataset.List{}, nil, fmt.Errorf("--include, --exclude and --files-from select no file, so %w; globs match paths below the URL, and a folder is written 'NAME/**'", ErrUnmet)
 	}
 	return part, s.warnings(part), nil
 }
 
 // holds reports whether a tree has a file, link or folder of this name.
-func holds(tree []dataset.File, name string) bool {
+func holds(tree dataset.List, name string) bool {
 	_, isEntry := dataset.Find(tree, name)
 	return isEntry || name == "." || dataset.HasBelow(tree, name)
 }
 
-func (s *Selection) checkNamed(tree []dataset.File) error {
+func (s *Selection) checkNamed(tree dataset.List) error {
 	missing := slices.DeleteFunc(s.Named(), func(name string) bool {
 		f, ok := dataset.Find(tree, name)
 		return ok && !f.Mode.IsDir()
@@ -159,13 +167,13 @@ func (s *Selection) checkNamed(tree []dataset.File) error {
 	return fmt.Errorf("the release lacks %d of the files in --files-from, such as %q, so %w; %s", len(missing), name, ErrUnmet, advice)
 }
 
-func (s *Selection) warnings(part []dataset.File) (warnings []string) {
+func (s *Selection) warnings(part dataset.List) (warnings []string) {
 	for _, p := range s.include {
-		if !slices.ContainsFunc(part, func(f dataset.File) bool { return !f.Mode.IsDir() && p.MatchString(f.Name) }) {
+		if !part.ContainsFunc(func(f dataset.File) bool { return !f.Mode.IsDir() && p.MatchString(f.Name) }) {
 			warnings = append(warnings, fmt.Sprintf("--include %q selects no file", p.glob))
 		}
 	}
-	for _, f := range part {
+	for f := range part.Values() {
 		if f.Link.String() != "" && !holds(part, dataset.Follow(part, f.Name)) {
 			return append(warnings, fmt.Sprintf("some links, such as %q, lead to nothing that is selected, and so are broken in the copy", f.Name))
 		}

@@ -110,13 +110,13 @@ func TestApply(t *testing.T) {
 	tree := []dataset.File{{Name: "empty", Mode: fs.ModeDir}, {Name: "last", Mode: fs.ModeSymlink, Link: dataset.LinkTo("logs")},
 		{Name: "logs", Mode: fs.ModeDir | 0o755}, {Name: "logs/1.log"}, {Name: "private", Mode: fs.ModeDir | 0o700}, {Name: "private.log"}, {Name: "private/a"}}
 	s, _ := New(nil, []string{"*.log"}, nil)
-	part, warnings, err := s.Apply(tree)
-	if want := []dataset.File{tree[0], tree[1], tree[4], tree[6]}; err != nil || !slices.Equal(part, want) || len(warnings) != 1 {
+	part, warnings, err := s.Apply(dataset.ListOf(tree))
+	if want := []dataset.File{tree[0], tree[1], tree[4], tree[6]}; err != nil || !slices.Equal(part.Slice(), want) || len(warnings) != 1 {
 		t.Errorf("got %v, %q, %v", part, warnings, err)
 	}
 	for name, why := range map[string]string{"absent": "lacks", "logs": "is a folder", "last/1.log": `name "logs/1.log"`, "last": "no file"} {
 		s, _ := New(nil, nil, []string{name})
-		if _, _, err := s.Apply(tree); !errors.Is(err, ErrUnmet) || !strings.Contains(err.Error(), why) {
+		if _, _, err := s.Apply(dataset.ListOf(tree)); !errors.Is(err, ErrUnmet) || !strings.Contains(err.Error(), why) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -104,8 +104,8 @@ func TestACRCSettlesNothingWherePeersMayLie(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if j := stage.Job; j.Files[1].Checksum.Algorithm() != dataset.CRC64NVME || !j.ByQuorum(1) {
-		t.Fatalf("a file with %+v does not go by quorum", j.Files[1].Checksum)
+	if j := stage.Job; j.Files.At(1).Checksum.Algorithm() != dataset.CRC64NVME || !j.ByQuorum(1) {
+		t.Fatalf("a file with %+v does not go by quorum", j.Files.At(1).Checksum)
 	}
 	c.Liars, c.Attacks = first(4), []string{"forge-all"}
 	run(t, c) // which fails if a piece of that file is stored without its quorum

@@ -19,7 +19,7 @@ func nightName(j *job.Job) dataset.Hash {
 	}
 	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", salt, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
 		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
-	for _, f := range j.Files {
+	for f := range j.Files.Values() {
 		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm(), f.Checksum.Sum(), f.Seal)
 	}
 	return dataset.Hash(h.Sum(nil))

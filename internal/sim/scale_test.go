@@ -102,7 +102,7 @@ func TestTrueSize(t *testing.T) {
 	if rule == job.Checksum {
 		file.Checksum = dataset.NewChecksum(dataset.SHA256, "unknown")
 	}
-	j, err := job.New(job.Spec{Peers: peers, Files: []dataset.File{file}, ChunkSize: 10_000, Rule: rule, Declaration: c.Declaration})
+	j, err := job.New(job.Spec{Peers: peers, Files: dataset.ListOf([]dataset.File{file}), ChunkSize: 10_000, Rule: rule, Declaration: c.Declaration})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,9 +15,9 @@ import (
 
 // Cached returns the files whose versions rest on an answer that a cache may have given.
 // It passes over those for which unjudged is false. It asks nothing.
-func Cached(src Source, files []dataset.File, unjudged func(name string) bool) (cached []dataset.File) {
+func Cached(src Source, files dataset.List, unjudged func(name string) bool) (cached []dataset.File) {
 	if mayBe := src.Traits().Cached; mayBe != nil {
-		for _, f := range files {
+		for f := range files.Values() {
 			if f.Mode.IsRegular() && unjudged(f.Name) && mayBe(f) {
 				cached = append(cached, f)
 			}

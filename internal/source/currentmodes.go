@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,17 +29,17 @@ const (
 //
 // Only a path and 'mete vault' state modes. Under a seal, any other web server gets nothing but ranged reads.
 // So a server is asked only if one of its answers has shown what it is, or the caller knows.
-func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bool) (map[string]fs.FileMode, error) {
+func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool) (map[string]fs.FileMode, error) {
 	traits := s.Traits()
 	isPath := traits.Origin == "" && path.IsAbs(traits.Object)
-	first := slices.IndexFunc(sealed, isData)
+	first := sealed.IndexFunc(isData)
 	if first < 0 || traits.Tree && traits.FolderMode == nil || !isPath && (traits.Origin == "" || !traits.OwnVault && !known) {
 		return nil, nil
 	}
 	c := &modeCheck{Source: s, modes: map[string]fs.FileMode{}, patience: modePatience}
 	if err := c.reachTop(ctx); err != nil {
 		return nil, err
-	} else if err := c.askAbout(ctx, sealed[first]); err != nil {
+	} else if err := c.askAbout(ctx, sealed.At(first)); err != nil {
 		return nil, err
 	} else if !isPath && !s.Traits().OwnVault { // the server is of another kind, or a proxy has answered for it
 		return nil, c.unlessFound()
@@ -48,8 +47,8 @@ func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bo
 		return c.modes, c.unlessFound()
 	}
 	var listing Listing
-	if len(sealed) > fewFiles {
-		ctx, cancel := context.WithTimeout(ctx, busyPatience*time.Duration(1+len(sealed)/filesPerPatience))
+	if sealed.Len() > fewFiles {
+		ctx, cancel := context.WithTimeout(ctx, busyPatience*time.Duration(1+sealed.Len()/filesPerPatience))
 		var err error
 		listing, err = s.List(backend.WithSingleWalk(ctx)) // the files that it lacks are asked about
 		if cancel(); (err == nil || Absent(err)) && len(listing.Files) == 0 && !c.found.Load() {
@@ -65,13 +64,13 @@ func CurrentModes(ctx context.Context, s Source, sealed []dataset.File, known bo
 	}
 	group, tasks := backend.NewGroup(ctx)
 	err := group.Run(func(yield func(backend.Task) bool) {
-		for _, f := range sealed[first+1:] {
+		for f := range sealed.Between(first+1, sealed.Len()) {
 			if isData(f) && !listed(f) && !yield(func() error { return c.askAbout(tasks, f) }) {
 				return
 			}
 		}
 	})
-	for _, f := range sealed { // after the files, since 'mete vault' gives the modes of the folders above each
+	for f := range sealed.Values() { // after the files, since 'mete vault' gives the modes of the folders above each
 		if err == nil && f.Mode.IsDir() && !listed(f) {
 			err = c.askAboutFolder(ctx, f, f.Name+"/")
 		}

@@ -65,7 +65,7 @@ func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[s
 
 // FolderModes returns what both a seal and the source now allow of each folder, and the mode of the top one.
 // Only a path can say, since a web server would have to be asked; see CurrentModes. It gives up on a mount that is absent or hangs.
-func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
+func FolderModes(ctx context.Context, s Source, sealed dataset.List) (modes map[string]fs.FileMode, top fs.FileMode, pages []Page) {
 	traits := s.Traits()
 	answers := traits.FolderMode != nil && traits.Origin == ""
 	folderMode := func(prefix string) fs.FileMode {
@@ -81,7 +81,7 @@ func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes ma
 		return mode
 	}
 	modes, top = map[string]fs.FileMode{}, folderMode("")
-	for _, f := range sealed {
+	for f := range sealed.Values() {
 		if !f.Mode.IsDir() {
 			continue
 		} else if now := folderMode(f.Name + "/"); now != 0 {

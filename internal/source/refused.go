@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,10 +37,10 @@ type sweep struct {
 //
 // It first asks about any files that were listed as archived. Then, while mayAsk reports true, it asks about each lacking file of a tree,
 // once in a job. Neither costs a chunk.
-func (r *Reader) FindRefused(ctx context.Context, files []dataset.File, lacks func(file int) bool, mayAsk func() bool) error {
+func (r *Reader) FindRefused(ctx context.Context, files dataset.List, lacks func(file int) bool, mayAsk func() bool) error {
 	s := &r.sweep
 	s.once.Do(func() {
-		s.turn, s.pace, s.asked = make(chan struct{}, 1), rate.NewLimiter(rate.Every(sweepEvery), sweepBurst), bitset.New(len(files))
+		s.turn, s.pace, s.asked = make(chan struct{}, 1), rate.NewLimiter(rate.Every(sweepEvery), sweepBurst), bitset.New(files.Len())
 	})
 	select {
 	case s.turn <- struct{}{}:
@@ -51,7 +50,7 @@ func (r *Reader) FindRefused(ctx context.Context, files []dataset.File, lacks fu
 	}
 	if unreadable := r.Source.Traits().Unreadable; unreadable != nil {
 		err := unreadable(ctx, func(name string) bool {
-			file := slices.IndexFunc(files, func(f dataset.File) bool { return f.Name == name })
+			file := files.IndexFunc(func(f dataset.File) bool { return f.Name == name })
 			return file >= 0 && lacks(file)
 		})
 		if err != nil {
@@ -65,7 +64,7 @@ func (r *Reader) FindRefused(ctx context.Context, files []dataset.File, lacks fu
 		if s.asked.Has(file) || !lacks(file) {
 			continue
 		}
-		known, denial := r.denial(ctx, files[file], mayAsk)
+		known, denial := r.denial(ctx, files.At(file), mayAsk)
 		if !known {
 			return nil
 		} else if denial != nil && r.servesOthers(ctx, files, mayAsk) {
@@ -79,11 +78,11 @@ func (r *Reader) FindRefused(ctx context.Context, files []dataset.File, lacks fu
 }
 
 // filesFromAnywhere yields the index of each file of data that has bytes. It starts at random, so that a fleet spreads its requests.
-func filesFromAnywhere(files []dataset.File) iter.Seq[int] {
+func filesFromAnywhere(files dataset.List) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		start := rand.N(max(len(files), 1))
-		for n := range files {
-			if file := (start + n) % len(files); files[file].Size > 0 && !files[file].Seal && !yield(file) {
+		start := rand.N(max(files.Len(), 1))
+		for n := range files.Len() {
+			if file := (start + n) % files.Len(); files.Size(file) > 0 && !files.At(file).Seal && !yield(file) {
 				return
 			}
 		}
@@ -91,12 +90,12 @@ func filesFromAnywhere(files []dataset.File) iter.Seq[int] {
 }
 
 // servesOthers reports whether the vault lets this peer read any file, as far as a few questions can tell.
-func (r *Reader) servesOthers(ctx context.Context, files []dataset.File, mayAsk func() bool) bool {
+func (r *Reader) servesOthers(ctx context.Context, files dataset.List, mayAsk func() bool) bool {
 	tries := 8
 	for file := range filesFromAnywhere(files) {
 		if tries--; tries < 0 || r.Arrivals() > 0 {
 			break
-		} else if known, denial := r.denial(ctx, files[file], mayAsk); denial == nil {
+		} else if known, denial := r.denial(ctx, files.At(file), mayAsk); denial == nil {
 			return known
 		}
 	}

@@ -103,7 +103,7 @@ func Fallbacks(ctx context.Context, s Source, files []dataset.File) (names []str
 
 // CheckNotDenied asks for files that have left a tree's listing, since an index may leave out whatever
 // its server may not read. It returns a fatal error if one is denied. One file stands for each folder that has gone.
-func CheckNotDenied(ctx context.Context, s Source, tree []dataset.File, hides backend.Hiding, dropped []string) error {
+func CheckNotDenied(ctx context.Context, s Source, tree dataset.List, hides backend.Hiding, dropped []string) error {
 	var names []string
 	asked := map[string]bool{}
 	for _, name := range dropped {

@@ -51,7 +51,7 @@ func serveFleet(t *testing.T, answers ...mesh.Service) (*fleet.Roster, ed25519.P
 
 func newReporter(s protocol.Status) *Reporter {
 	r := &Reporter{Version: "test"}
-	j := must(job.New(job.Spec{Peers: 4, Files: []dataset.File{{Size: 1000, Version: "v"}}, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.1}}))
+	j := must(job.New(job.Spec{Peers: 4, Files: dataset.ListOf([]dataset.File{{Size: 1000, Version: "v"}}), ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.1}}))
 	r.Follow(j, func() protocol.Status { return s })
 	return r
 }

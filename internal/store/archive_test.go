@@ -32,7 +32,7 @@ func (at site) kept(j *job) (most int) {
 		sound := 0
 		for _, p := range pieces {
 			place := j.layout.Piece(p.Index)
-			if data := files[j.layout.Files[place.File].Name]; len(data) >= int(place.Offset)+place.Size && slices.Equal(data[place.Offset:][:place.Size], j.data(p.Index)) {
+			if data := files[j.layout.Files.At(place.File).Name]; len(data) >= int(place.Offset)+place.Size && slices.Equal(data[place.Offset:][:place.Size], j.data(p.Index)) {
 				sound++
 			}
 		}

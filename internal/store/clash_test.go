@@ -40,7 +40,7 @@ func TestNamesThatDifferInCaseAreRefusedBeforeAnyRead(t *testing.T) {
 	t.Parallel()
 	for _, j := range []*job{twoFiles("d/README", "d/readme"), twoFiles("D/a", "d/b")} {
 		if _, _, err := folding(t, strings.ToLower).tryOpen(j); !isClash(err) {
-			t.Errorf("%s: got %v", j.layout.Files[0].Name, err)
+			t.Errorf("%s: got %v", j.layout.Files.At(0).Name, err)
 		}
 		sound, _ := inMemory(t)
 		sound.finish(j)
@@ -66,7 +66,7 @@ func TestNoRunPublishesTwoNamesAsOne(t *testing.T) {
 				s.Close()
 			}
 			if !isClash(err) {
-				t.Errorf("%s, run %d: got %v", j.layout.Files[0].Name, run, err)
+				t.Errorf("%s, run %d: got %v", j.layout.Files.At(0).Name, run, err)
 			}
 		}
 	}

@@ -50,8 +50,8 @@ func (n *night) run() error {
 		have[p.Index] = p.Settled && n.job.intact(s, p)
 		n.saved[p.Index] = have[p.Index] // as a peer would report it
 	}
-	if n.older != nil && n.job.layout.Files[0] == n.older.layout.Files[0] && len(r.Pieces) == 0 {
-		if _, err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files[0].Name), true); err != nil {
+	if n.older != nil && n.job.layout.Files.At(0) == n.older.layout.Files.At(0) && len(r.Pieces) == 0 {
+		if _, err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files.At(0).Name), true); err != nil {
 			return err
 		}
 		s.Record(n.job.piece(0)) // the others are written over the link
@@ -176,7 +176,7 @@ func (n *night) checkOutput() {
 		if !n.repairing { // a repair changes a folder, and only then can restore its time
 			n.checkTimes(n.job)
 		}
-		for _, f := range n.job.layout.Files {
+		for f := range n.job.layout.Files.Values() {
 			if info, err := n.fs.Stat(filepath.Join(n.out, f.Name)); !f.Seal && (err != nil || store.Mismatch(info, f) != "") {
 				n.t.Fatalf("%q is %+v, %v", f.Name, info, err)
 			}

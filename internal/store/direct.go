@@ -35,7 +35,7 @@ type directFile struct {
 
 // openDirect returns nil for a file that is to go through the page cache.
 func (t *files) openDirect(file int, f disk.File) *directFile {
-	size, piece := t.layout.Files[file].Size, t.layout.PieceSize()
+	size, piece := t.layout.Files.Size(file), t.layout.PieceSize()
 	director, ok := f.(disk.Director)
 	if !ok || size <= int64(piece) {
 		return nil
@@ -100,7 +100,7 @@ type directWrite struct {
 
 // writeDirect puts data that lies in a slot in its place in a piece.
 func (s *Store) writeDirect(h *handle, in placed, piece int, at dataset.Piece) error {
-	w := directWrite{handle: h, edges: &s.edges, fileSize: s.layout.Files[at.File].Size, all: h.direct.blocksOf(at)}
+	w := directWrite{handle: h, edges: &s.edges, fileSize: s.layout.Files.Size(at.File), all: h.direct.blocksOf(at)}
 	w.blocks, _, w.from = h.direct.span(in.slot, at.Offset, at.Size)
 	w.to = w.from + at.Size
 

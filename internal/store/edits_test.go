@@ -24,7 +24,7 @@ func (at site) reclaim() (asked int) {
 // finishLinked publishes a job at a site, with its first file hard-linked from an older copy.
 func (at site) finishLinked(j *job, older string) {
 	s, _ := at.open(j)
-	_, err := s.Adopt(0, filepath.Join(older, j.layout.Files[0].Name), true)
+	_, err := s.Adopt(0, filepath.Join(older, j.layout.Files.At(0).Name), true)
 	must(at.t, err)
 	for piece, end := j.layout.FilePieces(0); piece < end; piece++ {
 		s.Record(j.piece(piece))

@@ -79,7 +79,7 @@ func (j *job) piece(i int) store.Piece {
 
 func (j *job) output() map[string][]byte {
 	want := map[string][]byte{}
-	for i, f := range j.layout.Files {
+	for i, f := range j.layout.Files.All() {
 		if !f.Seal && f.Mode.IsRegular() {
 			want[f.Name] = j.contents[i]
 		}

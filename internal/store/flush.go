@@ -120,7 +120,7 @@ func (t *files) writeBackInOrder(files []int32) {
 func (t *files) syncFile(file int) error {
 	h, err := t.acquire(file, false)
 	if disk.Missing(err) {
-		t.lost(file, 0, t.layout.Files[file].Size)
+		t.lost(file, 0, t.layout.Files.Size(file))
 		return nil
 	} else if err != nil {
 		return err

@@ -12,7 +12,7 @@ func (s *Store) eachFolder(do func(fsys disk.FS, name string) error) error {
 	index, levels := s.files.index, [][]string{{""}}
 	find := index.Finder()
 	for name := range everyName(s.layout, index) {
-		if file, listed := find(name); name != "" && (!listed || s.layout.Files[file].Mode.IsDir()) {
+		if file, listed := find(name); name != "" && (!listed || s.layout.Files.At(file).Mode.IsDir()) {
 			depth := strings.Count(name, "/") + 1
 			for len(levels) <= depth {
 				levels = append(levels, nil)

@@ -43,7 +43,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 	if err := p.openLast(); err != nil {
 		return nil, err
 	}
-	if p.kept = make([]bool, len(s.layout.Files)); !repair {
+	if p.kept = make([]bool, s.layout.Files.Len()); !repair {
 		s.late.settle(p.last.grants, false)
 		p.stamping = s.newStamping(newReceipt(s.job), false)
 		p.stamping.receipt.entries.Expect(s.files.index.Len(), s.files.index.NthName)
@@ -106,7 +106,7 @@ func (p *accessPlan) openLast() error {
 		return err
 	}
 	if top, _ := p.last.grants.Get(""); p.repair && top.Unknown { // the receipt may be lost too
-		for _, f := range p.output() {
+		for f := range p.output().Values() {
 			for name := f.Name; name != "" && p.last.grants.SetUnless(name, grant{Unknown: true}, func(grant) bool { return true }); {
 				name = disk.Parent(name)
 			}
@@ -137,7 +137,7 @@ func (p *accessPlan) noticeLast(marks []uint64) error {
 // keep plans for a staged file and stamps it, if it is the last copy's own and needs no change. Most files of a later sync are such,
 // and cost one look. Their access lists go unread, which is safe: a list stays with its inode, and the next notice finds it.
 func (p *accessPlan) keep(fsys disk.FS, file int, mark uint64) bool {
-	name := p.layout.Files[file].Name
+	name := p.layout.Files.At(file).Name
 	g, _ := p.last.grants.Get(name)
 	info, found, _ := disk.StatIn(fsys, p.last.out, name)
 	if found = markOf(info) == mark && found; !found || g.Unknown || g.Folder || g.ID != info.ID {
@@ -209,7 +209,7 @@ func (p *accessPlan) addFolder(fsys disk.FS, name string) error {
 
 // addFile plans for one of the dataset's files, and stamps it at once if it needs no change.
 func (p *accessPlan) addFile(fsys disk.FS, file int) error {
-	name := p.layout.Files[file].Name
+	name := p.layout.Files.At(file).Name
 	info, have, found, err := accessAt(fsys, p.files.stage, name)
 	if !found {
 		return err

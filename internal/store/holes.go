@@ -12,7 +12,7 @@ import (
 // Where a seal says that a file has only zeros, the file gets a hole. That word is a hint, so bytes are left out only if they
 // are zeros, and a piece that lies in a hole has its room checked before it is bought. The last pass reads a hole like any other bytes.
 
-func (t *files) holes(file int) []disk.Span { return t.policy.Holes[t.layout.Files[file].Name] }
+func (t *files) holes(file int) []disk.Span { return t.policy.Holes[t.layout.Files.At(file).Name] }
 
 // inHole reports whether some bytes of a file are said to be zeros.
 func (t *files) inHole(at dataset.Piece) bool {

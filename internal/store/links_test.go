@@ -107,7 +107,7 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 	begin := func(t *testing.T, j *job) (at site, backup func() fs.FileMode) {
 		at, _ = inMemory(t)
 		at.finish(j)
-		file := filepath.Join(at.out, j.layout.Files[0].Name)
+		file := filepath.Join(at.out, j.layout.Files.At(0).Name)
 		must(t, errors.Join(at.fs.SetAccess(file, disk.Access{Perm: 0o644}), at.fs.Link(file, "/srv/backup")))
 		return at, func() fs.FileMode {
 			a, err := at.fs.Access("/srv/backup")

@@ -236,7 +236,7 @@ func TestFoldersLinksAndModesAreMadeAndMended(t *testing.T) {
 		check := func(j *job) {
 			t.Helper()
 			at.finish(j)
-			for _, f := range j.layout.Files {
+			for f := range j.layout.Files.Values() {
 				info, err := at.fs.Stat(filepath.Join(at.out, f.Name))
 				must(t, err)
 				equal(t, f.Name, store.Mismatch(info, f), "")

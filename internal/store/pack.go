@@ -18,7 +18,7 @@ import (
 
 // brief reports whether a piece is handled here: it is a pack, or one whole small file of a tree that has many.
 func (t *files) brief(at dataset.Piece) bool {
-	return at.Pack || len(t.each) > maxOpen && at.Size < writeBackBytes && int64(at.Size) == t.layout.Files[at.File].Size
+	return at.Pack || len(t.each) > maxOpen && at.Size < writeBackBytes && int64(at.Size) == t.layout.Files.Size(at.File)
 }
 
 // writePack puts data at an offset in a pack. It leaves alone any file that has its
@@ -51,7 +51,7 @@ func (t *files) writePack(piece, offset int, data []byte, ranges []Range) error 
 		return err
 	}
 	for _, e := range made {
-		if err := setTime(fsys, t.stagedName(e.File), t.layout.Files[e.File]); err != nil {
+		if err := setTime(fsys, t.stagedName(e.File), t.layout.Files.At(e.File)); err != nil {
 			return err
 		}
 	}
@@ -65,10 +65,10 @@ func (t *files) isMistimedLink(fsys disk.FS, file int) bool {
 		return false
 	}
 	info, _, _ := disk.Stat(fsys, t.stagedName(file))
-	if info.Links <= 1 || hasTime(info, t.layout.Files[file]) {
+	if info.Links <= 1 || hasTime(info, t.layout.Files.At(file)) {
 		return false
 	}
-	last, _, _ := disk.StatIn(fsys, t.lastCopy(), t.layout.Files[file].Name)
+	last, _, _ := disk.StatIn(fsys, t.lastCopy(), t.layout.Files.At(file).Name)
 	return last.ID == info.ID
 }
 
@@ -144,10 +144,10 @@ func (t *files) using(file int, use func(name string) error) error {
 func (t *files) createWhole(fsys disk.FS, file, size int) (created bool, err error) {
 	err = t.using(file, func(name string) error {
 		state := &t.each[file]
-		if state.staged && state.origin != hardLinked || t.published || int64(size) != t.layout.Files[file].Size {
+		if state.staged && state.origin != hardLinked || t.published || int64(size) != t.layout.Files.Size(file) {
 			return nil
 		} else if state.staged || state.origin == outdated {
-			last := disk.Join(t.lastCopy(), t.layout.Files[file].Name)
+			last := disk.Join(t.lastCopy(), t.layout.Files.At(file).Name)
 			if t.install(file, nil); state.staged { // it is damaged, which must not pass for an edit of the last copy
 				_ = t.relinking(last, func() error { return fsys.Remove(name) })
 			}
@@ -203,7 +203,7 @@ func (t *files) rewrite(e dataset.Extent, data []byte) error {
 	}
 	_, err = h.WriteAt(data, e.Offset)
 	if disk.Damaged(err) {
-		err = h.writeOverRot(t.home, data, e.Offset, t.layout.Files[e.File].Size)
+		err = h.writeOverRot(t.home, data, e.Offset, t.layout.Files.Size(e.File))
 	}
 	t.release(h)
 	t.install(e.File, nil)

@@ -51,8 +51,8 @@ func TestATreeOfManyFilesIsReadBackAndReplaced(t *testing.T) {
 	at, j := onDisk(t), smallFiles("1", disk.BatchFrom)
 	at.finish(j)
 	const edited, cut = 777, 1555
-	at.scribble(filepath.Join(at.out, j.layout.Files[edited].Name), 0)
-	at.truncate(filepath.Join(at.out, j.layout.Files[cut].Name), 1)
+	at.scribble(filepath.Join(at.out, j.layout.Files.At(edited).Name), 0)
+	at.truncate(filepath.Join(at.out, j.layout.Files.At(cut).Name), 1)
 
 	s, _ := at.open(j)
 	editedPack, _ := j.layout.FilePieces(edited)
@@ -67,7 +67,7 @@ func TestATreeOfManyFilesIsReadBackAndReplaced(t *testing.T) {
 
 	at.finish(smallFiles("2", 10))
 	aside := site{t, at.fs, at.out + store.AsideInfix + "1"}.read()
-	equal(t, "set aside", slices.Sorted(maps.Keys(aside)), []string{j.layout.Files[edited].Name, j.layout.Files[cut].Name})
+	equal(t, "set aside", slices.Sorted(maps.Keys(aside)), []string{j.layout.Files.At(edited).Name, j.layout.Files.At(cut).Name})
 }
 
 func TestALargeTreeSurvivesCrashesAtRandomMoments(t *testing.T) {

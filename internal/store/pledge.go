@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/dataset"
 	"mete/internal/disk"
 )
 
@@ -23,10 +24,10 @@ const pledgeTries, pledgePause = 4, 20 * time.Millisecond
 func (s *Store) Pledge() {
 	s.room.pledging.Do(func() {
 		free := disk.FreeSpaceIn(s.fs, s.dir).Bytes
-		if s.Borrows() || free/tightBelow > s.layout.Bytes()+int64(len(s.layout.Files))*disk.Block {
+		if s.Borrows() || free/tightBelow > s.layout.Bytes()+int64(s.layout.Files.Len())*disk.Block {
 			return
 		}
-		unbegun := bitset.New(len(s.layout.Files))
+		unbegun := bitset.New(s.layout.Files.Len())
 		need := RoomFor(s.layout.Files, s.policy.Holes, func(file int) bool {
 			_, _, placed := s.files.place(file)
 			unbegun.Put(file, !placed)
@@ -83,7 +84,7 @@ func (s *Store) redeem(piece int) {
 	for e := range s.layout.Extents(piece) {
 		if r.unbegun.Has(e.File) {
 			r.unbegun.Put(e.File, false)
-			share += RoomFor(s.layout.Files[e.File:e.File+1], s.policy.Holes, func(int) bool { return true }).Bytes
+			share += RoomFor(dataset.ListOf([]dataset.File{s.layout.Files.At(e.File)}), s.policy.Holes, func(int) bool { return true }).Bytes
 		}
 	}
 	r.draw(share)

@@ -46,7 +46,7 @@ func (s *Store) Roots(first, end int) []dataset.Hash {
 // The caller holds opening.
 func (t *files) openStaged(file int, name string) (disk.File, error) {
 	const flag = os.O_RDWR | os.O_CREATE
-	if t.aliasFrom == 0 || t.layout.Files[file].Size < t.aliasFrom {
+	if t.aliasFrom == 0 || t.layout.Files.Size(file) < t.aliasFrom {
 		return t.fs.OpenFile(name, flag)
 	}
 	if f, err := t.fs.OpenFile(name, flag|os.O_EXCL); err == nil {

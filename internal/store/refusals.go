@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -30,7 +29,7 @@ func (s *Store) checkReplaceable() error {
 	case out.Type.IsDir() && singleFile(s.layout) && !r.vouches("", out):
 		return fmt.Errorf("%s is a folder, and the dataset is one file; give a name for the file, such as %s",
 			s.out, filepath.Join(s.out, "NAME"))
-	case r != nil && r.hasFiles() && !slices.ContainsFunc(s.output(), regular) && !s.policy.AllowEmpty:
+	case r != nil && r.hasFiles() && !s.output().ContainsFunc(regular) && !s.policy.AllowEmpty:
 		return fmt.Errorf("the vault lists no files, so the copy at %s was left as it is; if that is right, give --allow-empty", s.out)
 	case out.Type.IsDir() && closed(s.fs, s.out): // it could not be moved aside either
 		return fmt.Errorf("won't replace %s, because mete may not look into it; allow that, or choose another output: %w", s.out, fs.ErrPermission)

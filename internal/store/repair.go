@@ -57,7 +57,7 @@ func (s *Store) restoreFolderTimes() error {
 	return disk.Walk(s.fs, s.files.stage, func(name string, info disk.Info) error {
 		if file, listed := s.files.index.Find(name); listed && info.Type.IsDir() {
 			folder := disk.Join(s.out, name)
-			return errors.Join(setTime(s.fs, folder, s.layout.Files[file]), s.fs.SyncDir(folder))
+			return errors.Join(setTime(s.fs, folder, s.layout.Files.At(file)), s.fs.SyncDir(folder))
 		}
 		return nil
 	})

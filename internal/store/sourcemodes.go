@@ -42,8 +42,8 @@ func (p *accessPlan) sourceMode(name string, folder bool) fs.FileMode {
 func (s *Store) listedModes() sourceMode {
 	index, files, policy := s.files.index, s.layout.Files, s.policy
 	return func(name string, folder bool) fs.FileMode {
-		if file, listed := index.Find(name); listed && files[file].Mode.IsDir() == folder {
-			return policy.withMode(files[file]).Mode.Perm()
+		if file, listed := index.Find(name); listed && files.At(file).Mode.IsDir() == folder {
+			return policy.withMode(files.At(file)).Mode.Perm()
 		}
 		return policy.sourceMode(name, folder)
 	}

@@ -78,7 +78,7 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 
 // locate follows the walk. It looks up a file that the stage did not list, there and at the output.
 func (s *survey) locate(fsys disk.FS, file int) error {
-	f := &s.layout.Files[file]
+	f := s.layout.Files.Ref(file)
 	lookUp := func(top, name string) (disk.Info, bool, error) {
 		info, found, err := disk.StatIn(fsys, top, name)
 		if found && info.Type == 0 {

@@ -20,13 +20,13 @@ func (at site) atWork() {
 
 // again is another job of the same files, as edit leaves them.
 func (j *job) again(edit func([]dataset.File) []dataset.File) *job {
-	return newJob("again", edit(slices.Clone(j.layout.Files))...)
+	return newJob("again", edit(j.layout.Files.Clone())...)
 }
 
 // stage has a job ready to be published, with a link to the output's first file.
 func (at site) stage(j *job) *store.Store {
 	s, _ := at.open(j)
-	_, err := s.Adopt(0, filepath.Join(at.out, j.layout.Files[0].Name), true)
+	_, err := s.Adopt(0, filepath.Join(at.out, j.layout.Files.At(0).Name), true)
 	must(at.t, err)
 	for i := range j.layout.Pieces() {
 		if j.layout.Piece(i).File == 0 {

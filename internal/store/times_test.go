@@ -48,7 +48,7 @@ func (at site) stat(name string) disk.Info {
 
 func (at site) checkTimes(j *job) {
 	at.t.Helper()
-	for _, f := range j.layout.Files {
+	for f := range j.layout.Files.Values() {
 		if f.ModTime != 0 && at.stat(f.Name).Modified != f.ModTime {
 			at.t.Fatalf("%q has the time %d, not the source's %d", f.Name, at.stat(f.Name).Modified, f.ModTime)
 		}
@@ -201,7 +201,7 @@ func TestATwinsLinkDoesNotKeepTheOlderVersionsTime(t *testing.T) {
 			must(t, err)
 			must(t, errors.Join(s.TakeTwin(), s.ReleaseTwin(), s.Close()))
 			equal(t, "names of the older file", older.stat("b/0001").Links, 2)
-			equal(t, "names of the file on which the twin tried to make a clone", older.stat(first.layout.Files[0].Name).Links, 2)
+			equal(t, "names of the file on which the twin tried to make a clone", older.stat(first.layout.Files.At(0).Name).Links, 2)
 
 			s, _, err = store.Open(options)
 			must(t, err)

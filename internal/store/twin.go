@@ -256,12 +256,12 @@ func (s *Store) TakeTwin() error {
 	t.twinLinks = make([]uint64, len(t.each))
 	err = eachEntry(s.fs, last.entries, func(fsys disk.FS, name string, e entry) error {
 		file, listed := t.index.Find(name)
-		if e.Type == 0 && listed && regular(s.layout.Files[file]) && s.layout.Files[file].Size > 0 {
+		if e.Type == 0 && listed && regular(s.layout.Files.At(file)) && s.layout.Files.Size(file) > 0 {
 			if info, there, err := disk.StatIn(fsys, taken, name); !there {
 				return err
 			} else if info.Type == 0 {
 				t.each[file].staged, t.each[file].origin = true, fromTwin
-				if f := &s.layout.Files[file]; e.describes(info) && info.Links > 1 && info.Size == f.Size && hasTime(info, *f) && OwnToRead(info) {
+				if f := s.layout.Files.Ref(file); e.describes(info) && info.Links > 1 && info.Size == f.Size && hasTime(info, *f) && OwnToRead(info) {
 					t.twinLinks[file] = info.ID
 				}
 				return nil
@@ -291,7 +291,7 @@ func (s *Store) LinkedInTwin(file int) (disk.Info, bool) {
 	if s.files.twinLinks == nil || s.files.twinLinks[file] == 0 {
 		return disk.Info{}, false
 	}
-	f := &s.layout.Files[file]
+	f := s.layout.Files.Ref(file)
 	return disk.Info{ID: s.files.twinLinks[file], Size: f.Size, Modified: f.ModTime, Links: 2}, true
 }
 
@@ -303,7 +303,7 @@ func mirrors(twin, original disk.Info) bool {
 
 // twinOf returns how a staged file stands, if it is the twin's copy of another, or its link to that. The caller holds opening and moving.
 func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) (staged disk.Info, ok bool) {
-	name := t.layout.Files[file].Name
+	name := t.layout.Files.At(file).Name
 	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), name) {
 		return staged, false
 	} else if t.twinLinks != nil && t.twinLinks[file] == original.ID {
@@ -316,7 +316,7 @@ func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) 
 // BeginAsLast has a file that the job has not begun start as the last copy's file of its name, which has this size.
 // It does so only if that costs no copying, because the twin has the file or the disk can clone it, and reports whether it did.
 func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err error) {
-	t, f := s.files, s.layout.Files[file]
+	t, f := s.files, s.layout.Files.At(file)
 	from := disk.Join(s.lastCopy(), f.Name)
 	original, exists, _ := disk.Stat(fsys, from)
 	if !exists || original.Type != 0 || original.Size != size {
@@ -354,7 +354,7 @@ func (s *Store) ReleaseTwin() error {
 			return nil
 		}
 		t.each[file].origin = otherOrigin
-		if info, _ := fsys.Stat(t.stagedName(file)); info.Links == 1 && s.layout.Files[file].Size > int64(s.layout.PieceSize()) {
+		if info, _ := fsys.Stat(t.stagedName(file)); info.Links == 1 && s.layout.Files.Size(file) > int64(s.layout.PieceSize()) {
 			t.each[file].cloned.Store(true)
 			return nil
 		}

@@ -93,8 +93,8 @@ func TestPeersThatSeeNoSumDoNotSpoilTheSecondTry(t *testing.T) {
 	c.Files[0].Checksum = true
 	stage := coretest.NewStage(c)
 	hidden := stage.Renamed(stage.Job.ID)
-	hidden.Job.Files = slices.Clone(stage.Job.Files)
-	hidden.Job.Files[0].Checksum = dataset.Checksum{}
+	hidden.Job.Files = dataset.ListOf(stage.Job.Files.Clone())
+	hidden.Job.Files.Slice()[0].Checksum = dataset.Checksum{}
 	for _, unchecking := range []int{1, 4, 7} {
 		var fleet []*coretest.Peer
 		for peer := range peers {

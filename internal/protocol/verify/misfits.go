@@ -52,7 +52,7 @@ func (v *View) Reported(peer int) (i int, ok bool) {
 // presumed reports whether any file of a piece has a checksum that is only presumed.
 func (v *View) presumed(i int) bool {
 	for e := range v.Job.Layout.Extents(i) {
-		if v.Job.Files[e.File].Checksum.Presumed() {
+		if v.Job.Files.At(e.File).Checksum.Presumed() {
 			return true
 		}
 	}

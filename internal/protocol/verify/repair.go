@@ -11,7 +11,7 @@ func (f *file) rootsMatched() bool { return f.verdict == match || f.verdict == r
 
 // reopen takes back the match of a file whose bytes are about to change, unless its roots guard the repair.
 func (s *State) reopen(f *file) {
-	if f.verdict == match && s.Job.Rule == job.Crash && s.Job.Files[f.number].Checksum.Known() {
+	if f.verdict == match && s.Job.Rule == job.Crash && s.Job.Files.At(f.number).Checksum.Known() {
 		f.verdict, s.complete = repaired, false
 		s.unchecked++
 		s.watch(f)

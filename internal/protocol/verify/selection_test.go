@@ -17,7 +17,7 @@ func TestAPackIsSureOnceThePagesWithItsOwnEntriesHaveCome(t *testing.T) {
 	const page = 2 * sha256.Size
 	pages := [][]byte{slices.Repeat([]byte{1}, page), slices.Repeat([]byte{2}, page), slices.Repeat([]byte{3}, page)}
 	spec := job.Spec{Peers: 3, Rule: job.Seal, ChunkSize: page / 4, PieceChunks: 4, Packed: true, PackChunks: 4, TableGaps: dataset.Gaps{}.Add(1, 4),
-		Files: []dataset.File{{Name: "a", Size: 1, Version: "1"}, {Name: "z", Size: 1, Version: "1"}, {Name: "seal", Size: 3 * page, Version: "1", Seal: true}}}
+		Files: dataset.ListOf([]dataset.File{{Name: "a", Size: 1, Version: "1"}, {Name: "z", Size: 1, Version: "1"}, {Name: "seal", Size: 3 * page, Version: "1", Seal: true}})}
 	for _, data := range pages {
 		spec.SealPages = append(spec.SealPages, sha256.Sum256(data))
 	}

@@ -18,7 +18,7 @@ func matchAll(p *coretest.Peer, untried bool) {
 			matchAll(p, untried)
 			return
 		case coretest.Hash:
-			p.Step(step.Hashed{File: task.N, Sum: p.Job.Files[task.N].Checksum.Sum(), Untried: untried})
+			p.Step(step.Hashed{File: task.N, Sum: p.Job.Files.At(task.N).Checksum.Sum(), Untried: untried})
 		}
 	}
 }
@@ -26,7 +26,7 @@ func matchAll(p *coretest.Peer, untried bool) {
 func TestOnlyASumThatWasTriedConfirmsAnOwnRead(t *testing.T) {
 	for _, untried := range []bool{false, true} {
 		stage := coretest.NewStage(coretest.Config(job.Quorum, 4, 1, 2))
-		stage.Job.Files[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, "0123456789abcdef0123456789abcdef").WithPresumed(true)
+		stage.Job.Files.Slice()[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, "0123456789abcdef0123456789abcdef").WithPresumed(true)
 		p := stage.NewPeer(0)
 		p.Slow = true
 		hasRead(p.Start(), 0, coretest.True)
@@ -51,7 +51,7 @@ func TestAPacksMatchConfirmsNoFileThatItLeavesOut(t *testing.T) {
 		if stage.Job.Layout.Pieces() != 1 {
 			t.Fatal("the files are not packed")
 		}
-		stage.Job.Files[0].Checksum, stage.Job.Files[1].Checksum = sum, second
+		stage.Job.Files.Slice()[0].Checksum, stage.Job.Files.Slice()[1].Checksum = sum, second
 		p := stage.NewPeer(0)
 		p.Slow = true
 		hasRead(p.Start(), 0, coretest.True)

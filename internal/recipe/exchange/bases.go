@@ -70,7 +70,7 @@ func (all *bases) acquire(piece int) *base {
 	defer all.mu.Unlock()
 	b, known := all.files[file]
 	if b == nil || b.File == nil {
-		if known && b == nil || all.retired || all.layout.Files[file].Seal {
+		if known && b == nil || all.retired || all.layout.Files.At(file).Seal {
 			return nil
 		}
 		f, size, err := all.opener(file)
@@ -157,7 +157,7 @@ func (b *base) Index() *recipe.Index {
 		b.indexed, b.deadline = make(chan struct{}), time.Now().Add(indexWait)
 		b.users++
 		// A file that has shrunk gets no more anchors than its new size is worth.
-		stride := max(all.stride, b.size/(2*all.layout.Files[b.file].Size/all.stride+16))
+		stride := max(all.stride, b.size/(2*all.layout.Files.Size(b.file)/all.stride+16))
 		go func() {
 			defer all.release(b)
 			b.index = recipe.NewIndex(all.ctx, b, b.size, stride)

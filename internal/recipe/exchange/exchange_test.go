@@ -53,7 +53,7 @@ var lastID step.LinkID
 // newPeer has the previous version if old is not nil, and tonight's if held is not.
 func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 	size := max(len(held), pieces*pieceSize)
-	j, err := job.New(job.Spec{Files: []dataset.File{{Size: int64(size)}}, Peers: 3, ChunkSize: pieceSize, PieceChunks: 1, Rule: job.Crash,
+	j, err := job.New(job.Spec{Files: dataset.ListOf([]dataset.File{{Size: int64(size)}}), Peers: 3, ChunkSize: pieceSize, PieceChunks: 1, Rule: job.Crash,
 		Declaration: job.Declaration{Risk: 1e-9}})
 	if err != nil {
 		t.Fatal(err)

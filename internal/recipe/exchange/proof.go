@@ -39,7 +39,7 @@ func (x *Exchange) proofOf(piece int, root dataset.Hash, part digest.Part, data 
 			part = append(binary.BigEndian.AppendUint32(part, uint32(e.At)), sum[:]...)
 		}
 	case part == nil:
-		part = digest.PartOf(x.job.Files[at.File].Size, at.Offset, data)
+		part = digest.PartOf(x.job.Files.Size(at.File), at.Offset, data)
 	}
 	return proofOfPart(part)
 }

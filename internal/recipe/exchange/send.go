@@ -114,7 +114,7 @@ func (unindexed) Index() *recipe.Index { return nil }
 
 // appended reports whether a piece reaches past the end of a base that has grown only a little. It is then most likely new.
 func (b *base) appended(at dataset.Piece) bool {
-	growth := b.all.layout.Files[at.File].Size - b.size
+	growth := b.all.layout.Files.Size(at.File) - b.size
 	return at.Offset+int64(at.Size) > b.size && growth < b.size/16 && b.stayed.Load() > b.size/2
 }
 

@@ -45,8 +45,8 @@ type Drafter struct {
 // New returns nil if the hints say nothing about the job's files.
 func New(j *job.Job, h Hints, earlier depot.Earlier) *Drafter {
 	d := &Drafter{job: j, hints: h, earlier: earlier, runs: map[int][]runs.Run{}, sources: map[int]runs.File{}}
-	for file := 0; file < len(j.Files) && len(h.Runs) > 0; file++ {
-		f := &j.Files[file]
+	for file := 0; file < j.Files.Len() && len(h.Runs) > 0; file++ {
+		f := j.Files.Ref(file)
 		if some := h.Runs[runs.File{Name: f.Name, Size: f.Size}]; len(some) > 0 && !f.Seal {
 			d.runs[file], d.sources[file] = some, mainSource(some)
 		}
@@ -79,7 +79,7 @@ func (d *Drafter) runsIn(e dataset.Extent) []runs.Run {
 }
 
 func (d *Drafter) wholeChunks(e dataset.Extent, some []runs.Run) []runs.Run {
-	return runs.WholeChunks(some, d.job.Files[e.File].Size, int64(d.job.ChunkSize))
+	return runs.WholeChunks(some, d.job.Files.Size(e.File), int64(d.job.ChunkSize))
 }
 
 // hinted returns how many bytes of a piece the hints give.
@@ -143,7 +143,7 @@ func (d *Drafter) Draft(piece int, buf []byte, last func() []byte) (filled []dat
 	defer old.close()
 	for e := range layout.Extents(piece) {
 		read := d.runsIn(e)
-		moved := func(r runs.Run) bool { return r.From != r.To || r.Source.Name != d.job.Files[e.File].Name }
+		moved := func(r runs.Run) bool { return r.From != r.To || r.Source.Name != d.job.Files.At(e.File).Name }
 		if len(read) == 0 || last == nil || slices.ContainsFunc(read, moved) || copy(buf, last()) == 0 {
 			read = d.wholeChunks(e, old.read(read, e.Offset, e.Of(buf)))
 		}

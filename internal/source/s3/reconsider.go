@@ -15,19 +15,19 @@ import (
 // an upload's parts, and that small objects are served with the times that are listed if a sample of them is.
 
 // reconsider is backend.Traits.Reconsider.
-func (s *Bucket) reconsider(ctx context.Context, files []dataset.File) bool {
+func (s *Bucket) reconsider(ctx context.Context, files dataset.List) bool {
 	return s.findOtherTime(ctx, files) || s.findOtherParts(ctx)
 }
 
 var errFound = backend.Mark(errors.New("an object is listed with another time than it is served with"), backend.ErrChanged)
 
 // findOtherTime looks for one object that is still listed as it was, but is served with another time. Later listings ask about that one too.
-func (s *Bucket) findOtherTime(ctx context.Context, files []dataset.File) bool {
+func (s *Bucket) findOtherTime(ctx context.Context, files dataset.List) bool {
 	doubted := func(n int) bool {
-		return s.tree && files[n].Timed && s.onlyTimeTells(files[n]) && !isWorthAHead(files[n].Version, files[n].Size)
+		return s.tree && files.At(n).Timed && s.onlyTimeTells(files.At(n)) && !isWorthAHead(files.At(n).Version, files.Size(n))
 	}
-	err := backend.AskEach(backend.WithLimiter(ctx), len(files), doubted, func(ctx context.Context, n int) error {
-		f := files[n]
+	err := backend.AskEach(backend.WithLimiter(ctx), files.Len(), doubted, func(ctx context.Context, n int) error {
+		f := files.At(n)
 		object, err := s.headObject(ctx, f, "")
 		if err != nil || quoted(object.ETag) != f.Version || !s.differs(f, aws.ToTime(object.LastModified).Unix()) {
 			return err

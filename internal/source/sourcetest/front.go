@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/dataset"
 	"mete/internal/source"
 	"mete/internal/source/backend"
 )
@@ -204,7 +205,7 @@ func conformRefusedFile(t *testing.T, st Store) {
 			return denied
 		}))
 		r, books := CountingReader(src)
-		err := r.FindRefused(t.Context(), files, func(file int) bool { return cmp.Or(c.lacking, files[file].Name) == files[file].Name }, func() bool { return true })
+		err := r.FindRefused(t.Context(), dataset.ListOf(files), func(file int) bool { return cmp.Or(c.lacking, files[file].Name) == files[file].Name }, func() bool { return true })
 		if errors.Is(err, source.ErrDenied) != c.stops || c.stops && !strings.Contains(err.Error(), "closed") || books.Load()+front.billed.Load() != 0 {
 			t.Errorf("%s: %v, with %d chunks charged and %d billed", what, err, books.Load(), front.billed.Load())
 		}

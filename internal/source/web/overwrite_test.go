@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/faketime"
 	"mete/internal/knownbug"
 	"mete/internal/source"
@@ -333,8 +334,8 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 	files := MustList(t, src)
 	err = reader.Read(t.Context(), files[0], 0, buf, func(n int) { kept = buf[:n] })
 	read.Store(true)
-	if folders := src.Traits().Rechecker.Unconfirmed(files); err == nil && len(folders) > 0 {
-		if _, err = src.Traits().Rechecker.Recheck(t.Context(), files, folders[0]); err != nil {
+	if folders := src.Traits().Rechecker.Unconfirmed(dataset.ListOf(files)); err == nil && len(folders) > 0 {
+		if _, err = src.Traits().Rechecker.Recheck(t.Context(), dataset.ListOf(files), folders[0]); err != nil {
 			kept = nil // as the node drops it
 		}
 	}
@@ -429,7 +430,7 @@ func TestASelectedFileOfACrowdedFolderIsRechecked(t *testing.T) {
 			AsNginx(w, Chunk, 1)
 		}
 	})
-	if folders := src.Traits().Rechecker.Unconfirmed(MustList(t, src)[:1]); len(folders) != 1 {
+	if folders := src.Traits().Rechecker.Unconfirmed(dataset.ListOf(MustList(t, src)[:1])); len(folders) != 1 {
 		t.Errorf("it would list %d folders before done", len(folders))
 	}
 }
@@ -455,8 +456,8 @@ func TestAnOverwriteIsSeenInAFolderThatGrowsIntoACrowd(t *testing.T) {
 		grown.Store(1)
 		reader, _ := CountingReader(src)
 		err := reader.Read(t.Context(), all[0], 0, make([]byte, 1), nil)
-		if folders := rechecker.Unconfirmed(all); err == nil && len(folders) > 0 {
-			_, err = rechecker.Recheck(t.Context(), all, folders[0])
+		if folders := rechecker.Unconfirmed(dataset.ListOf(all)); err == nil && len(folders) > 0 {
+			_, err = rechecker.Recheck(t.Context(), dataset.ListOf(all), folders[0])
 		}
 		if !errors.Is(err, source.ErrChanged) {
 			t.Errorf("at %s the overwrite gives %v", at, err)
