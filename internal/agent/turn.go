@@ -18,9 +18,9 @@ type queued struct {
 	fleetBegan bool
 }
 
-// beginInTurn begins on an observation, at once if that will fetch nothing or other nodes need this one for it.
+// beginInTurn begins on an observation, without waiting for the link if that will fetch nothing or other nodes need this one for it.
 func (a *agent) beginInTurn(ctx context.Context, s *observation) {
-	if a.Turn == nil || a.hasData(s) {
+	if a.Turn == nil {
 		a.beginNow(ctx, s)
 		return
 	}
@@ -29,10 +29,17 @@ func (a *agent) beginInTurn(ctx context.Context, s *observation) {
 		bytes += s.listing.Files[i].Size
 	}
 	a.queued.version = s
-	if a.Turn.Wait(bytes); a.queued.fleetBegan || a.inquiry != nil && a.inquiry.job == s.job && a.inquiry.vouched() {
+	a.Turn.FollowDisk(a.worksOnDisk)
+	if a.Turn.Wait(turns.Size{Bytes: bytes, Files: len(s.listing.Files)}); a.hasData(s) || a.queued.fleetBegan || a.inquiry != nil && a.inquiry.job == s.job && a.inquiry.vouched() {
 		a.Turn.Hurry()
-	} else if a.ordered {
-		a.tell(ctx, 0)
+	}
+	select {
+	case <-a.Turn.Granted():
+		a.beginNow(ctx, s)
+	default:
+		if a.ordered {
+			a.tell(ctx, 0)
+		}
 	}
 }
 
@@ -40,6 +47,17 @@ func (a *agent) beginNow(ctx context.Context, s *observation) {
 	a.queued = queued{}
 	a.tell(ctx, nudge.Started)
 	a.begin(ctx, s)
+}
+
+// worksOnDisk reports whether the sync is importing what the disk has, or has all its pieces and is checking them.
+func (a *agent) worksOnDisk() bool {
+	p := a.finishing.running.Load()
+	if p == nil {
+		c := a.Room.tenant(a).claim
+		return a.atWork.Load() != nil && !a.stalled.Load() && !(c.made() && c.turn == waitsForTurn)
+	}
+	s := p.node.Status()
+	return s.HeldBytes >= p.total && !s.Complete && s.Waiting == "" && s.Failed == ""
 }
 
 // heedStart notes that another node has begun a sync, unless that is of the version which this agent has begun too.

@@ -1,36 +1,154 @@
 package turns
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"mete/internal/faketime"
-	"mete/internal/knownbug"
 )
 
-// A sync needs about 10 MiB for 12,000 files, however small they are. So thirty such syncs must not all be under way at once.
-func TestDatasetsOfManySmallFilesTakeTurns(t *testing.T) {
-	faketime.Test(t, func(t *testing.T) {
-		const datasets, files, fileBytes = 30, 12_000, 10
-		var q Queue
-		var places []*Place
-		for n := range datasets {
-			places = append(places, q.Add(fmt.Sprint(n), 0))
-		}
-		for _, p := range places {
-			p.Look()()
-			p.Wait(files * fileBytes)
-		}
-		time.Sleep(stall / 2)
-		broken := fmt.Errorf("all %d have begun", datasets)
-		for _, p := range places {
-			if p.Waits() {
-				broken = nil
+var smallFiles = Size{Bytes: 120_000, Files: 12_000}
+
+// A machine has an agent whose datasets all have a version of smallFiles waiting.
+type machine struct {
+	places  []*Place
+	onDisk  atomic.Int64
+	most    atomic.Int64
+	begun   []chan struct{} // by dataset
+	working sync.WaitGroup
+}
+
+func newMachine(datasets int, nameOf func(n int) int) *machine {
+	m, q := new(machine), new(Queue)
+	for n := range datasets {
+		m.places, m.begun = append(m.places, q.Add(fmt.Sprintf("%03d", nameOf(n)), 0)), append(m.begun, make(chan struct{}))
+	}
+	for _, p := range m.places {
+		p.Look()()
+		p.Wait(smallFiles)
+	}
+	return m
+}
+
+// sync has each dataset wait for its turn, then for whatever it needs of its peers, and then work on the disk for some time.
+func (m *machine) sync(awaitPeers func(n int), work time.Duration) {
+	for n, p := range m.places {
+		var busy atomic.Bool
+		p.FollowDisk(busy.Load)
+		m.working.Go(func() {
+			<-p.Granted()
+			close(m.begun[n])
+			awaitPeers(n)
+			p.Watch(func() (fetched, left int64) { return smallFiles.Bytes, 0 })
+			busy.Store(true)
+			for now := m.onDisk.Add(1); m.most.Load() < now; {
+				m.most.CompareAndSwap(m.most.Load(), now)
 			}
-			p.Hurry()
+			time.Sleep(work)
+			m.onDisk.Add(-1)
+			busy.Store(false)
+		})
+	}
+}
+
+func (m *machine) wait() {
+	m.working.Wait()
+	time.Sleep(checkEvery)
+}
+
+func inOrder(n int) int { return n }
+
+// A sync needs megabytes for 12,000 files, however small they are. So thirty such syncs must not all be at work at once.
+func TestDatasetsOfManySmallFilesTakeTurns(t *testing.T) {
+	for _, budget := range []int64{workingMemory, hurriedMemory} {
+		faketime.Test(t, func(t *testing.T) {
+			const datasets, work = 30, 5 * time.Second
+			m, began := newMachine(datasets, inOrder), time.Now()
+			for n := 0; n < datasets && budget == hurriedMemory; n++ {
+				m.places[n].Hurry()
+			}
+			m.sync(func(int) {}, work)
+			m.wait()
+			fit := budget/smallFiles.memory() + 1
+			if m.most.Load() != fit || time.Since(began) > time.Duration(datasets/fit+1)*(work+checkEvery) {
+				t.Errorf("%d were at work at once, where %d fit, and all took %v", m.most.Load(), fit, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestSyncsOnADiskThatHangsHoldUpNoOtherForEver(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		fit := int(workingMemory/smallFiles.memory() + 1)
+		m, began := newMachine(fit+2, inOrder), time.Now()
+		m.sync(func(int) {}, 3*overdraftGap)
+		for late := range 2 {
+			if <-m.begun[fit+late]; time.Since(began).Round(time.Second) != time.Duration(late+1)*overdraftGap {
+				t.Errorf("dataset %d began after %v", fit+late, time.Since(began))
+			}
 		}
-		time.Sleep(2 * checkEvery)
-		knownbug.Expect(t, "thirty-datasets-pass-memory", broken)
+		m.wait()
+	})
+}
+
+// No sync here gets anywhere until every node has begun it.
+func TestNodesWithDifferentOrdersAllFinish(t *testing.T) {
+	for _, notified := range []bool{true, false} {
+		faketime.Test(t, func(t *testing.T) {
+			const datasets = 30
+			var fleet []*machine
+			for seed := range uint64(5) {
+				order := rand.New(rand.NewPCG(seed, 0)).Perm(datasets)
+				fleet = append(fleet, newMachine(datasets, func(n int) int { return order[n] }))
+			}
+			for _, m := range fleet {
+				m.sync(func(n int) {
+					began := time.Now()
+					for _, other := range fleet {
+						if notified {
+							other.places[n].Hurry()
+						}
+					}
+					for _, other := range fleet {
+						<-other.begun[n]
+					}
+					if waited := time.Since(began); waited > overdraftGap/2 || notified && waited > 4*stall {
+						t.Errorf("a node waited %v for the others to begin; notified: %t", waited, notified)
+					}
+				}, time.Second)
+			}
+			for _, m := range fleet {
+				m.wait()
+			}
+		})
+	}
+}
+
+func TestFewDatasetsDoChoresAtOnce(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		var (
+			q      Queue
+			chores sync.WaitGroup
+			done   atomic.Int64
+		)
+		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer cancel()
+		for n := range 30 {
+			p := q.Add(fmt.Sprint(n), 0)
+			chores.Go(func() {
+				if err := p.Chore(ctx, func() error { time.Sleep(time.Second); return nil }); !errors.Is(err, context.DeadlineExceeded) {
+					done.Add(1)
+				}
+			})
+		}
+		if chores.Wait(); done.Load() != 3*mostChores {
+			t.Errorf("%d chores began in three rounds", done.Load())
+		}
 	})
 }

@@ -1,8 +1,8 @@
 // Package turns decides when each of a process's datasets begins on new data.
 //
 // Syncs that all run at once each take the link for their own, and all end late. So a dataset waits while those before
-// it have enough left to keep the link busy. The order only advises: a dataset that hangs soon stops counting, and one
-// that other nodes have begun goes at once, so that they do not take this node for dead. See docs/design/scheduling.md.
+// it have enough left to keep the link busy, or fill the memory. The order only advises: a dataset that hangs soon stops counting,
+// and one that other nodes have begun goes first, so that they do not take this node for dead. See docs/design/scheduling.md.
 package turns
 
 import (
@@ -46,6 +46,9 @@ type Queue struct {
 	lastBegun  time.Time
 	probeGap   time.Duration
 	rateBefore float64 // the last probe, or 0 once that has been judged
+
+	chores    chan struct{} // has an element for each that is under way
+	overdrawn time.Time     // when a dataset last began without the memory for it, or the first began to wait
 }
 
 // A Place is one dataset's. The methods of a nil Place are those of a dataset that has the process to itself.
@@ -57,8 +60,13 @@ type Place struct {
 
 	// These are under the queue's lock.
 	looking time.Time // since when, or zero
-	wants   int64     // the size of the version that waits, plus 1, or 0 if none does
+	wants   *Size     // of the version that waits, or nil if none does
+	hurried bool      // that version does not wait for the link
 	sync    *running  // nil unless one is under way
+
+	diskBusy func() bool
+	memory   int64 // that the last sync to begin takes
+	atWork   bool  // that sync was, when last asked, or has begun since
 }
 
 // A Meter says how many bytes a sync has fetched, and how many it lacks.
@@ -74,6 +82,9 @@ type running struct {
 func (q *Queue) Add(name string, priority int) *Place {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.chores == nil {
+		q.chores = make(chan struct{}, mostChores)
+	}
 	p := &Place{queue: q, name: name, priority: priority, granted: make(chan struct{}, 1), looking: time.Now()}
 	q.places = append(q.places, p)
 	slices.SortFunc(q.places, func(a, b *Place) int { return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.name, b.name)) })
@@ -91,7 +102,7 @@ func (p *Place) locked(change func()) {
 // Look says that the dataset has begun to look at its vault. That withdraws any version that waits. Call ended after the look.
 func (p *Place) Look() (ended func()) {
 	p.locked(func() {
-		if p.looking, p.wants = time.Now(), 0; len(p.granted) > 0 {
+		if p.looking, p.wants = time.Now(), nil; len(p.granted) > 0 {
 			<-p.granted
 			p.sync = nil
 		}
@@ -99,12 +110,13 @@ func (p *Place) Look() (ended func()) {
 	return func() { p.locked(func() { p.looking = time.Time{} }) }
 }
 
-// Wait asks for a turn for a version of so many bytes. Granted gets a signal when that has come.
-func (p *Place) Wait(bytes int64) {
+// Wait asks for a turn for a version. Granted gets a signal when that has come.
+func (p *Place) Wait(size Size) {
 	p.locked(func() {
 		q := p.queue
-		if p.wants, p.sync = bytes+1, nil; !q.checking {
+		if p.wants, p.hurried = &size, false; !q.checking {
 			q.checking, q.probeGap, q.lastBegun, q.measured, q.fetched = true, firstProbe, time.Now(), time.Time{}, 0
+			q.overdrawn = time.Now()
 			time.AfterFunc(0, q.check)
 		}
 	})
@@ -120,14 +132,14 @@ func (p *Place) Granted() <-chan struct{} {
 
 // Waits reports whether a version waits for its turn.
 func (p *Place) Waits() (waits bool) {
-	p.locked(func() { waits = p.wants > 0 })
+	p.locked(func() { waits = p.wants != nil })
 	return waits
 }
 
-// Hurry gives a version that waits its turn at once.
+// Hurry puts a version that waits ahead of the others. It has its turn at once, unless even hurriedMemory is taken.
 func (p *Place) Hurry() {
 	p.locked(func() {
-		if p.wants > 0 {
+		if p.hurried = true; p.wants != nil && p.queue.hasMemory(p) {
 			p.grant(time.Now())
 		}
 	})
@@ -152,31 +164,52 @@ func (p *Place) Watch(meter Meter) (stop func()) {
 }
 
 func (p *Place) grant(now time.Time) {
-	p.sync, p.wants, p.queue.lastBegun = &running{left: p.wants - 1, moved: now}, 0, now
+	p.memory, p.atWork = p.wants.memory(), true
+	p.sync, p.wants, p.queue.lastBegun = &running{left: p.wants.Bytes, moved: now}, nil, now
 	p.granted <- struct{}{}
 }
 
 // check gives out the turns that are due, and is repeated while any dataset waits.
 func (q *Queue) check() {
 	q.readMeters()
+	q.readDisks()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
 	q.measure(now)
 	probing := now.Sub(q.lastBegun) >= q.probeGap
-	for _, p := range q.places {
-		if p.wants == 0 && now.Sub(p.looking) < courtesy {
-			break
-		} else if p.wants > 0 && q.hasRoom(p, now) {
-			p.grant(now)
-		} else if p.wants > 0 && probing {
-			p.grant(now)
+	for _, p := range q.inLine(now) {
+		hasLink, hasMemory := p.hurried || q.hasRoom(p, now), q.hasMemory(p)
+		if !hasLink && !probing || !hasMemory && now.Sub(q.overdrawn) < overdraftGap {
+			continue
+		}
+		if p.grant(now); !hasLink {
 			probing, q.probeGap, q.rateBefore = false, 2*q.probeGap, max(q.rate, 1)
 		}
+		if !hasMemory {
+			q.overdrawn = now
+		}
 	}
-	if q.checking = slices.ContainsFunc(q.places, func(p *Place) bool { return p.wants > 0 }); q.checking {
+	if q.checking = slices.ContainsFunc(q.places, func(p *Place) bool { return p.wants != nil }); q.checking {
 		time.AfterFunc(checkEvery, q.check)
 	}
+}
+
+// inLine returns the datasets that may have their turns: the hurried ones, and then the others, up to one that is still looking at its vault.
+func (q *Queue) inLine(now time.Time) (line []*Place) {
+	for _, p := range q.places {
+		if p.wants != nil && p.hurried {
+			line = append(line, p)
+		}
+	}
+	for _, p := range q.places {
+		if p.wants == nil && now.Sub(p.looking) < courtesy {
+			break
+		} else if p.wants != nil && !p.hurried {
+			line = append(line, p)
+		}
+	}
+	return line
 }
 
 func (q *Queue) readMeters() {
@@ -227,10 +260,10 @@ func (q *Queue) hasRoom(p *Place, now time.Time) bool {
 	var backlog, stalled, moving int64
 	for _, other := range q.places {
 		switch r := other.sync; {
-		case r == nil || r.left == 0 || other.priority < p.priority:
+		case other == p || r == nil || r.left == 0 || other.priority < p.priority:
 		case now.Sub(r.moved) >= stall:
 			stalled++
-		case r.left/dwarfs <= p.wants || r.left < allowed:
+		case r.left/dwarfs <= p.wants.Bytes || r.left < allowed:
 			backlog, moving = backlog+r.left, moving+1
 		}
 	}

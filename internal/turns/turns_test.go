@@ -36,7 +36,7 @@ func play(t *testing.T, datasets []*dataset, meanwhile func(now time.Duration)) 
 		for _, d := range slices.Backward(datasets) {
 			ended := d.place.Look()
 			time.Sleep(step)
-			d.place.Wait(d.size)
+			d.place.Wait(Size{Bytes: d.size})
 			ended()
 		}
 		for now := step; now < time.Hour && slices.ContainsFunc(datasets, func(d *dataset) bool { return d.done == 0 && d.most >= 0 }); now += step {
