@@ -112,7 +112,7 @@ func (a *agent) buildTwin(ctx context.Context, v version) error {
 	}
 	folder, worth := state.Twin.In(state.Dir(root)), a.worthCopying(v, root)
 	watch := a.Checks.WatchTwin()
-	if err = a.fillTwin(ctx, root, worth); err == nil {
+	if err = a.Turn.Chore(ctx, func() error { return a.fillTwin(ctx, root, worth) }); err == nil {
 		watch(ctx, root, folder)
 	}
 	return err
