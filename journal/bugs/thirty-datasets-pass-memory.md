@@ -1,11 +1,11 @@
-# An agent with thirty datasets of 12,000 files passes 256 MiB
+# An agent with thirty datasets of 12,000 files passed 256 MiB
 
-**Showed.** It took 305 to 320 MiB. One dataset of the same 360,000 files took 243.
+**Showed.** It took 305 to 334 MiB. One dataset of the same 360,000 files took 243.
 
 **Found by.** A model tester, at e4c7020e.
 
-**Cause.** This was read from the code, and not profiled. Package turns weighs a sync only by its bytes, so datasets of small files all run at once. A dataset also holds its list of files while it waits for its turn.
+**Cause.** Package turns weighed a sync only by its bytes, so datasets of small files all ran at once. A profile showed two more causes: each finished job kept all its vault reads through the array of a queue, and all thirty built their twins together.
 
-**Open.** A turn should cost memory as well as bandwidth.
+**Fix.** A turn costs memory too, the queue lets go, and two twins are built at a time. See [process-limits](../process-limits.md).
 
-**Test.** `TestDatasetsOfManySmallFilesTakeTurns` in internal/turns shows the first cause, and is expected to fail.
+**Test.** `TestDatasetsOfManySmallFilesTakeTurns`, `TestNodesWithDifferentOrdersAllFinish`, `TestSyncsOnADiskThatHangsHoldUpNoOtherForEver`, `TestFewDatasetsDoChoresAtOnce` and `TestTheQueueKeepsNoReadThatHasLeftIt`.
