@@ -325,8 +325,8 @@ func (t *target) awaitRoom(ctx context.Context, model version) error {
 	if last, _, _, err := depot.Stored(t.versions.path(model)); err == nil && t.mayLink(model, t.working) {
 		find := dataset.NewIndex(last.Files).Finder()
 		c.need = store.RoomFor(t.job.Files, t.policy.Holes, func(file int) bool {
-			at, had := find(t.job.Files[file].Name)
-			return !had || !last.Files[at].Same(t.job.Files[file])
+			at, had := find(t.job.Files.At(file).Name)
+			return !had || !last.Files.At(at).Same(t.job.Files.At(file))
 		})
 	}
 	bound := c
@@ -404,8 +404,8 @@ func (s *observation) published() int64 {
 		return max(s.named.move*int64(time.Millisecond), s.named.Time.UnixNano())
 	}
 	latest := max(s.listing.SealFile.ModTime, s.listing.Marker.ModTime)
-	for i := range s.listing.Files {
-		latest = max(latest, s.listing.Files[i].ModTime)
+	for i := range s.listing.Files.Len() {
+		latest = max(latest, s.listing.Files.At(i).ModTime)
 	}
 	return latest
 }

@@ -25,12 +25,12 @@ func (a *agent) beginInTurn(ctx context.Context, s *observation) {
 		return
 	}
 	var bytes int64
-	for i := range s.listing.Files {
-		bytes += s.listing.Files[i].Size
+	for i := range s.listing.Files.Len() {
+		bytes += s.listing.Files.Size(i)
 	}
 	a.queued.version = s
 	a.Turn.FollowDisk(a.worksOnDisk)
-	if a.Turn.Wait(turns.Size{Bytes: bytes, Files: len(s.listing.Files)}); a.hasData(s) || a.queued.fleetBegan || a.inquiry != nil && a.inquiry.job == s.job && a.inquiry.vouched() {
+	if a.Turn.Wait(turns.Size{Bytes: bytes, Files: s.listing.Files.Len()}); a.hasData(s) || a.queued.fleetBegan || a.inquiry != nil && a.inquiry.job == s.job && a.inquiry.vouched() {
 		a.Turn.Hurry()
 	}
 	select {

@@ -26,7 +26,7 @@ type sealReader struct {
 	out       string
 	terms     Terms
 	pending   pendingReads
-	listed    []dataset.File // the data beside the seal
+	listed    dataset.List // the data beside the seal
 }
 
 // What is read before a job begins, by the names under which it is kept.
@@ -93,7 +93,7 @@ func (s sealReader) section(at seal.Range, sound func([]byte) bool) sections.Sec
 // exchange returns the means to ask other nodes for a section of this seal. It is nil if the whole seal is on this machine already,
 // and under the direct rule, where a node takes nothing from its peers.
 func (s sealReader) exchange(f dataset.File) *sections.Exchange {
-	if rule, _, _ := job.Choose(s.terms.Declaration, nil, true, s.terms.Rule); rule == job.Direct || f.Object == "" {
+	if rule, _, _ := job.Choose(s.terms.Declaration, dataset.List{}, true, s.terms.Rule); rule == job.Direct || f.Object == "" {
 		return nil
 	}
 	return s.terms.Sections

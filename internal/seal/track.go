@@ -82,12 +82,12 @@ func newTracker(s Subject, layout *dataset.Layout) *tracker {
 	}
 	t.overlap = max(t.overlap, t.block)
 	var length int64
-	for _, f := range layout.Files {
+	for f := range layout.Files.Values() {
 		length += printsSize(f, t.block)
 	}
 	t.section = make([]byte, length)
 	rest := t.section
-	for file, f := range layout.Files {
+	for file, f := range layout.Files.All() {
 		if size := printsSize(f, t.block); size > 0 {
 			t.parts[file], rest = rest[:size], rest[size:]
 		}
