@@ -152,8 +152,8 @@ func sweepSeals(home string, outs func() []string, spare int) {
 		}
 	}
 	last := readLabelled(home, trailerPart)
-	if len(trailers) > 0 && slices.Equal(last, readLabelled(home, trailers[0])) { // a look may have found it since the job began
-		wanted = append(wanted, trailers[0])
+	if n := slices.IndexFunc(trailers, func(name string) bool { return slices.Equal(last, readLabelled(home, name)) }); n >= 0 { // a look may have found it since the job began
+		wanted = append(wanted, trailers[n])
 	}
 	for _, name := range append(slices.Clone(wanted), trailerPart) {
 		if t, err := seal.Parse(readLabelled(home, name)); err == nil {

@@ -22,8 +22,9 @@ const (
 	fanout = 4
 	// mostCalls bounds a node's callers, those that were referred to it included. Members and followers each have so many, so neither can crowd out the other.
 	mostCalls = 32
-	// leastTurn is how long a caller that is being sent a section keeps its place, however many others want one. It loses nothing but time with its place.
-	leastTurn = 5 * time.Second
+	// A caller that is being sent a section keeps its place for leastTurn against those that were referred here, and for longestTurn against any.
+	// It loses only time with its place, since another node goes on at the same byte.
+	leastTurn, longestTurn = 5 * time.Second, time.Minute
 
 	// A meeting point has so many queues, of which so many were begun by one member or by followers, and each of so many nodes.
 	mostQueues, queuesEach, queueLength = 256, 8, 256
@@ -157,9 +158,9 @@ func (x *Exchange) awaitable(r request) *search {
 func (x *Exchange) admit(c *call, why purpose) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	most, alike := fanout, 0
+	most, turn, alike := fanout, longestTurn, 0
 	if why == following {
-		most = mostCalls
+		most, turn = mostCalls, leastTurn
 	}
 	var served *call
 	for _, other := range x.calls {
@@ -168,11 +169,11 @@ func (x *Exchange) admit(c *call, why purpose) bool {
 		}
 		if alike++; other.key == c.key && c.key != "" && alike >= fanout { // one member cannot take many places
 			return false
-		} else if served == nil && !other.since.IsZero() && time.Since(other.since) >= leastTurn {
+		} else if served == nil && !other.since.IsZero() && time.Since(other.since) >= turn {
 			served = other
 		}
 	}
-	if alike >= most && (served == nil || why != following && alike < mostCalls) {
+	if alike >= most && served == nil {
 		return false
 	} else if alike >= most {
 		served.end()
@@ -221,12 +222,16 @@ func (x *Exchange) meet(r request, key string, a *asker, refer bool) (referrals 
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	q := x.queueFor(r, key)
-	q.askers = slices.DeleteFunc(q.askers, func(old *asker) bool { return old.Member == a.Member && old.address == a.address })
-	// A member calls no address that is only a follower's word.
-	earlier := slices.DeleteFunc(slices.Clone(q.askers), func(old *asker) bool { return a.member && !old.member })
-	if a.reached {
-		q.askers = append(q.askers[max(len(q.askers)+1-queueLength, 0):], a)
+	place := slices.IndexFunc(q.askers, func(old *asker) bool { return old.referral == a.referral }) // a search that asks again keeps its place, as others may wait for it
+	if place < 0 {
+		q.askers = slices.DeleteFunc(q.askers, func(old *asker) bool { return old.Member == a.Member && old.address == a.address })
+		q.askers = q.askers[max(len(q.askers)+1-queueLength, 0):]
+		if place = len(q.askers); a.reached {
+			q.askers = append(q.askers, a)
+		}
 	}
+	// A member calls no address that is only a follower's word.
+	earlier := slices.DeleteFunc(slices.Clone(q.askers[:place]), func(old *asker) bool { return a.member && !old.member })
 	if len(earlier) == 0 || !refer {
 		return nil
 	}

@@ -17,16 +17,20 @@ import (
 )
 
 const (
-	// firstSilence is how long a node first waits for a callee to say anything. Each that does not lengthens that by a half, and mostSilent end the search's round of the circles.
-	firstSilence, mostSilent = 600 * time.Millisecond, 5
+	// A node waits so long for the first word of a meeting point in its own region, and of any other callee.
+	// Each meeting point that stays silent lengthens the wait for the next by a half, and mostSilent of them end the round of the circles.
+	nearSilence, farSilence = 600 * time.Millisecond, 1500 * time.Millisecond
+	mostSilent              = 5
 
 	// Beside that round, a node polls so many others at a time, at gaps that double from the first to the longest.
 	polled, firstPoll, longestPoll = 2, 250 * time.Millisecond, 2 * time.Second
 
 	// A section is expected to take a buyer leastPurchase, and the time that it needs at a slow vault's pace.
-	leastPurchase             = time.Second
-	slowChunks, slowBytes     = 50, 500_000 // in a second
-	followersAssumed, smallIs = 1024, 32    // nobody knows how many followers a fleet has
+	leastPurchase         = time.Second
+	slowChunks, slowBytes = 50, 500_000 // in a second
+
+	followersAssumed = 1024 // since nobody knows how many a fleet has
+	smallIs          = 32   // a fleet of fewer nodes is small
 )
 
 // A search is one node's effort to get a section from the others.
@@ -42,7 +46,7 @@ type search struct {
 	receiver receiver
 	calls    sync.WaitGroup
 
-	silent   int         // callees that have not answered in the round of the circles
+	silent   int         // meeting points that have not answered in time
 	answered bool        // some meeting point has
 	offered  atomic.Bool // some node has the section or buys it, and was too busy
 
@@ -162,23 +166,38 @@ func (s *search) patience() time.Duration {
 
 // round goes through the circles, and waits for each node that it is referred to.
 func (s *search) round(ctx context.Context) (alone bool) {
-	for _, c := range s.circles(ctx, s.section) {
-		for n, needed := 0, c.needed; n < min(len(c.points), mostPoints) && needed > 0 && s.silent < mostSilent && ctx.Err() == nil; n++ {
-			point := c.points[n]
-			referrals, err := s.ask(ctx, point, c.name, s.id)
-			if errors.Is(err, mesh.ErrSelf) {
-				self := &asker{referral: referral{referralHead: referralHead{callee, s.id}}, region: s.region(), member: s.Identity.Self != fleet.NoMember, reached: true}
-				referrals = s.meet(request{requestHead: requestHead{Section: s.section.ID, Purpose: c.name}}, "self", self, true)
-			} else if errors.Is(err, errSilent) {
-				s.silent++
-			} else if err == nil {
-				needed, s.answered = needed-1, true
-			}
-			s.follow(ctx, point, referrals)
+	circles := s.circles(ctx, s.section)
+	for again := true; again && ctx.Err() == nil; {
+		silent := s.silent
+		for _, c := range circles {
+			s.askCircle(ctx, c)
 		}
+		// The few meeting points of a large fleet may be silent only because all are calling them.
+		again = !s.answered && s.silent > silent && s.nodes() >= smallIs
 	}
 	// A follower whose meeting points have all gone may still know other nodes, which have no order. Its patience then keeps them from all buying at once.
-	return !s.offered.Load() && !s.receiver.active() && (s.answered || len(s.known()) == 0)
+	return (s.answered || !s.pollAll(ctx, s.known())) && !s.offered.Load() && !s.receiver.active()
+}
+
+func (s *search) askCircle(ctx context.Context, c circle) {
+	for n, needed := 0, c.needed; n < min(len(c.points), mostPoints) && needed > 0 && s.silent < mostSilent && ctx.Err() == nil; n++ {
+		limit := farSilence
+		if c.name == groupOfRegion || c.name == region {
+			limit = nearSilence
+		}
+		point := c.points[n]
+		referrals, err := s.ask(ctx, time.Duration(float64(limit)*math.Pow(1.5, float64(s.silent))), point, c.name, s.id)
+		switch {
+		case errors.Is(err, mesh.ErrSelf):
+			self := &asker{referral: referral{referralHead: referralHead{callee, s.id}}, region: s.region(), member: s.Identity.Self != fleet.NoMember, reached: true}
+			referrals, s.answered = s.meet(request{requestHead: requestHead{Section: s.section.ID, Purpose: c.name}}, "self", self, true), true
+		case errors.Is(err, errSilent):
+			s.silent++
+		case err == nil:
+			needed, s.answered = needed-1, true
+		}
+		s.follow(ctx, point, referrals)
+	}
 }
 
 // follow waits for the nodes that a meeting point has named, one after another.
@@ -201,20 +220,36 @@ func (s *search) follow(ctx context.Context, point mesh.Target, referrals []refe
 	s.heard = append(s.heard, targets...)
 	s.heardMu.Unlock()
 	for n, to := range targets {
-		_, _ = s.ask(ctx, to, following, referrals[n].Search) // the next may do better
+		_, _ = s.ask(ctx, farSilence, to, following, referrals[n].Search) // the next may do better
 	}
 }
 
 // pollCircles asks the first meeting points of each circle whether they have the section.
 func (s *search) pollCircles(ctx context.Context) (alone bool) {
-	var calls sync.WaitGroup
+	points := s.known()
 	for _, c := range s.circles(ctx, s.section) {
-		for _, point := range c.points[:min(len(c.points), c.needed+1)] {
-			calls.Go(func() { _, _ = s.askWithin(ctx, 2*firstSilence, point, polling, s.id) })
+		points = append(points, c.points[:min(len(c.points), c.needed+1)]...)
+	}
+	s.pollAll(ctx, points)
+	return true
+}
+
+// pollAll asks some nodes at once whether they have the section, and reports whether any has answered.
+func (s *search) pollAll(ctx context.Context, nodes []mesh.Target) bool {
+	var calls sync.WaitGroup
+	var answered atomic.Bool
+	for n, to := range nodes {
+		if slices.Index(nodes, to) < n {
+			continue
 		}
+		calls.Go(func() {
+			if _, err := s.ask(ctx, farSilence, to, polling, s.id); err == nil {
+				answered.Store(true)
+			}
+		})
 	}
 	calls.Wait()
-	return true
+	return answered.Load()
 }
 
 // known returns some followers that a follower has met.
@@ -241,20 +276,15 @@ func (s *search) poll(ctx context.Context) {
 		for n := 0; n < polled && len(lists) > 0; n++ {
 			list := lists[rand.IntN(len(lists))]
 			to := list[rand.IntN(len(list))]
-			s.calls.Go(func() { _, _ = s.askWithin(ctx, 2*longestPoll, to, polling, s.id) }) // the next poll goes elsewhere
+			s.calls.Go(func() { _, _ = s.ask(ctx, 2*longestPoll, to, polling, s.id) }) // the next poll goes elsewhere
 		}
 	}
 }
 
 var errSilent = errors.New("the node has not answered in time")
 
-// ask is askWithin for the round of the circles.
-func (s *search) ask(ctx context.Context, to mesh.Target, why purpose, id uint64) ([]referral, error) {
-	return s.askWithin(ctx, time.Duration(float64(firstSilence)*math.Pow(1.5, float64(s.silent))), to, why, id)
-}
-
-// askWithin makes one call. The limit is for the callee's first word. If that offers the section, the call lasts until it has come or has failed to.
-func (s *search) askWithin(ctx context.Context, limit time.Duration, to mesh.Target, why purpose, id uint64) (referrals []referral, err error) {
+// ask makes one call. The limit is for the callee's first word. If that offers the section, the call lasts until it has come or has failed to.
+func (s *search) ask(ctx context.Context, limit time.Duration, to mesh.Target, why purpose, id uint64) (referrals []referral, err error) {
 	if to.Peer != fleet.NoMember && to.Peer == s.Identity.Self {
 		return nil, mesh.ErrSelf
 	} else if s.receiver.shuns(to) {

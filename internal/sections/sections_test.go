@@ -112,8 +112,8 @@ func (s *site) roster(members, regions int) {
 	}
 }
 
-// join adds nodes with no roster, of which the first two are those to join.
-func (s *site) join(nodes int) {
+// join adds nodes with no roster, that join these addresses.
+func (s *site) join(nodes int, addresses ...string) {
 	path := filepath.Join(s.TempDir(), "secret")
 	if err := os.WriteFile(path, []byte(fleet.NewSecret()), 0o600); err != nil {
 		s.Fatal(err)
@@ -124,7 +124,7 @@ func (s *site) join(nodes int) {
 		name := fmt.Sprint("n", n)
 		access := must(fleet.NewAccess(fleet.Files{Roster: func() (*fleet.Roster, error) { return roster, nil },
 			Credential: func() (*fleet.Credential, error) { return secret.Issue(name) }}))
-		s.add(name, Place{Roster: roster, Identity: must(access.Identity(roster, nil)), Region: fmt.Sprint(n % 3), Network: mesh.Network{Join: []string{"n0:7000", "n1:7000"}}})
+		s.add(name, Place{Roster: roster, Identity: must(access.Identity(roster, nil)), Region: fmt.Sprint(n % 3), Network: mesh.Network{Join: addresses}})
 	}
 }
 
@@ -169,7 +169,7 @@ func TestOneNodeBuysAndNobodyWaits(t *testing.T) {
 		"groups, all at once": {func(s *site) { s.roster(2*groupSize, 1) }, 0},
 		"regions, in turn":    {func(s *site) { s.roster(12, 3) }, 30 * time.Millisecond},
 		"a region each":       {func(s *site) { s.roster(4, 4) }, 0},
-		"no roster":           {func(s *site) { s.join(16) }, 0},
+		"no roster":           {func(s *site) { s.join(16, "n0:7000", "n1:7000") }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			faketime.Test(t, func(t *testing.T) {
@@ -188,9 +188,39 @@ func TestOneNodeBuysAndNobodyWaits(t *testing.T) {
 func TestNobodyWaitsForANodeThatDoesNotWantTheSection(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		s := newSite(t)
-		s.join(6)
+		s.join(6, "n0:7000", "n1:7000")
 		s.expect(s.get(0, s.nodes[2:]...), chunks*chunkTime+time.Second/10, 1)
 	})
+}
+
+func TestTheOneNodeToJoinIsNoObstacle(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault  func(*site)
+		limit  time.Duration
+		copies int64
+	}{
+		"if it is the first itself": {func(s *site) { s.nodes[0].host.HearOf([]string{"n1:7000"}) }, time.Second / 2, 1},
+		"if it is slow to answer": {func(s *site) {
+			s.nodes = s.nodes[1:]
+			s.net.Pause("n0")
+			time.AfterFunc(farSilence+time.Second/2, s.net.Heal)
+		}, purchase, 1},
+		"if it has gone, as have all that were known": {func(s *site) {
+			s.nodes = s.nodes[2:3]
+			s.nodes[0].host.HearOf([]string{"n1:7000"})
+			s.net.Refuse("n0", "n1")
+		}, time.Second / 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				s := newSite(t)
+				s.join(6, "n0:7000")
+				s.nodes[0].place.Load().Roster.Seats = smallIs
+				c.fault(s)
+				s.expect(s.get(10*time.Millisecond, s.nodes...), c.limit, c.copies)
+			})
+		})
+	}
 }
 
 // lies are what a node can answer in place of the truth.

@@ -71,7 +71,7 @@ func TestAgentsBuyEachListOfFilesOnce(t *testing.T) {
 		r.flags = append(r.flags, "--every", "2s", "--keep", "2")
 		move := func(name string, nodes ...*Peer) {
 			r.reach(name, nodes...)
-			time.Sleep(5 * time.Second)
+			time.Sleep(time.Second)
 		}
 		r.publishNames("A", 2)
 		nodes.Agent(r.flags...)
@@ -91,17 +91,17 @@ func TestAgentsBuyEachListOfFilesOnce(t *testing.T) {
 		}
 
 		r.restart(last, func() {
-			for _, name := range []string{"C", "D", "E"} {
+			for _, name := range []string{"C", "D"} {
 				r.publishNames(name, 1)
 				move(name, others...)
 			}
 			r.Vault.TakeBill()
 		})
-		move("E", last)
+		move("D", last)
 		r.expectSealBill("for a node that was behind", 3)
 
 		r.restart(last, func() { r.Must(os.RemoveAll(last.Out)) })
-		move("E", last)
+		move("D", last)
 		r.expectSealBill("for a node that was wiped", 3)
 
 		// Each seal has a list and a history. Those of a version go at the first done after it has been pruned.
