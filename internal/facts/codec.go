@@ -186,6 +186,9 @@ func (c *coder) hasher(h *job.Hasher) {
 	number(c, &h.FirstChunk)
 }
 
+// leastFactBytes is what a fact takes beside its hash.
+const leastFactBytes = 3
+
 // fact codes a fact's file, range and hash. The Hasher has been coded before.
 func (c *coder) fact(f *Fact, previous Fact) {
 	sameFile := !c.reading && (f.File == previous.File || *f.File == *previous.File)

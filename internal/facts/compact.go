@@ -175,7 +175,12 @@ func (c *compaction) replace(base, tail *Index, keepBase bool) error {
 			newer, err2 := tail.Of(file)
 			if done.err = cmp.Or(done.err, err1, err2); len(older)+len(newer) > 0 {
 				facts, more := c.judge.conclude(file, slices.Insert(newer, 0, older...), c.readInTurn, c.was.Clock)
-				done.facts, done.retractions = append(done.facts, c.judge.Prune(file, facts)...), append(done.retractions, more...)
+				if facts = c.judge.Prune(file, facts); len(done.facts) == 0 && len(facts) > cap(done.facts) { // a large file's are not copied
+					done.facts = facts
+				} else {
+					done.facts = append(done.facts, facts...)
+				}
+				done.retractions = append(done.retractions, more...)
 			}
 		}
 		return done

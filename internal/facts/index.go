@@ -140,7 +140,11 @@ func (x *Index) Of(file int) (facts []Fact, err error) {
 	if !x.Has(file) {
 		return nil, nil
 	}
-	key := Fact{File: new(x.likely(file))}
+	type entry struct {
+		bytes []byte
+		head  uint64
+	}
+	entries, most := make([]entry, 0, 4), 0
 	for at := x.last[file]; at != 0; {
 		c, offset, size := coder{reading: true}, int64(at>>24), int(at&(1<<24-1))
 		if offset >= x.spilt {
@@ -153,11 +157,13 @@ func (x *Index) Of(file int) (facts []Fact, err error) {
 		if number(&c, &head); err != nil || head >= uint64(len(x.heads)) || int64(at>>24) > offset {
 			return nil, fmt.Errorf("reading a temporary file failed: %w", err)
 		}
-		had := len(facts)
-		facts = c.facts(facts, key, x.whys[head], x.heads[head].hasher)
-		slices.Reverse(facts[had:])
+		entries, most = append(entries, entry{c.bytes, head}), most+len(c.bytes)/(x.heads[head].hasher.Size()+leastFactBytes)
 	}
-	slices.Reverse(facts)
+	key, facts := Fact{File: new(x.likely(file))}, make([]Fact, 0, most)
+	for _, e := range slices.Backward(entries) {
+		c := coder{bytes: e.bytes, reading: true}
+		facts = c.facts(facts, key, x.whys[e.head], x.heads[e.head].hasher)
+	}
 	return facts, nil
 }
 

@@ -150,6 +150,7 @@ type Log struct {
 	syncing sync.Mutex // taken before writing, and held during a sync
 	writing sync.Mutex // taken before mu
 	files   [len(logNames)]logFile
+	written []byte // the buffer of the last Flush, for the next to reuse
 
 	mu      sync.Mutex // never held during I/O
 	summary Summary
@@ -252,7 +253,7 @@ func (l *Log) Flush() error {
 		l.endBatch(key)
 	}
 	frames, urgent := l.frames, l.urgent
-	l.frames, l.urgent = nil, false
+	l.frames, l.urgent, l.written = l.written, false, nil
 	l.mu.Unlock()
 	if len(frames) == 0 {
 		return nil
@@ -268,13 +269,16 @@ func (l *Log) Flush() error {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.frames, l.urgent = append(frames, l.frames...), l.urgent || urgent
+	} else if len(frames) <= 2*flushBytes {
+		l.written = frames[:0]
 	}
 	return disk.Explain(err)
 }
 
 func (l *Log) write(n int, frames []byte) error {
-	f, name := &l.files[n], l.folder.Path(l.names[n])
+	f := &l.files[n]
 	if f.File == nil {
+		name := l.folder.Path(l.names[n]) // which lists a folder
 		if err := disk.Unshare(l.folder.FS, name); err != nil {
 			return err
 		}

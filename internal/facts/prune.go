@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
 )
@@ -29,17 +30,31 @@ func (j *Judge) Prune(file int, facts []Fact) []Fact {
 			j.pruneOverlapping(file, facts, byOffset[:n], dropped)
 		}
 	}
-	kept := facts[:0]
 	if slices.ContainsFunc(ranks, func(r rank) bool { return r.handiness != ranks[0].handiness }) {
 		slices.SortStableFunc(ranks, func(a, b rank) int { return cmp.Compare(a.handiness, b.handiness) })
-		kept = make([]Fact, 0, len(facts))
+		arrange(facts, ranks)
 	}
-	for _, r := range ranks {
+	kept := facts[:0]
+	for n, r := range ranks {
 		if !dropped[r.nth] {
-			kept = append(kept, facts[r.nth])
+			kept = append(kept, facts[n])
 		}
 	}
 	return kept
+}
+
+// arrange puts facts in the order of their ranks, in place.
+func arrange(facts []Fact, ranks []rank) {
+	placed := bitset.New(len(facts))
+	for start := range facts {
+		for n, first := start, facts[start]; !placed.Has(n); n = int(ranks[n].nth) {
+			if placed.Add(n); int(ranks[n].nth) == start {
+				facts[n] = first
+			} else {
+				facts[n] = facts[ranks[n].nth]
+			}
+		}
+	}
 }
 
 // A rank stands for one of a list of facts, which has the oldest first.

@@ -56,9 +56,8 @@ func (h Hasher) Sum(fileSize, offset int64, data []byte) (sum dataset.Hash) {
 	case h.Kind == DigestEntry:
 		sum, _ = digest.Entry(fileSize, offset, data)
 	case h.Kind == BLAKE3:
-		whole := digest.NewHash()
-		whole.Write(data)
-		copy(sum[:16], whole.Sum(nil))
+		whole := digest.SumOf(data)
+		copy(sum[:16], whole[:])
 	}
 	return sum
 }
