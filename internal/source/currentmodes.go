@@ -50,7 +50,7 @@ func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool
 	if sealed.Len() > fewFiles {
 		ctx, cancel := context.WithTimeout(ctx, busyPatience*time.Duration(1+sealed.Len()/filesPerPatience))
 		var err error
-		listing, err = s.List(backend.WithSingleWalk(ctx)) // the files that it lacks are asked about
+		listing, err = s.List(backend.WithModesOnly(ctx)) // the files that it lacks are asked about
 		if cancel(); (err == nil || Absent(err)) && len(listing.Files) == 0 && !c.found.Load() {
 			return nil, c.unlessFound()
 		}

@@ -86,15 +86,20 @@ type failing struct{ err error }
 
 func (f failing) ReadAt([]byte, int64) (int, error) { return 0, f.err }
 
+// unopened is Folder, with versions that cannot be relied on.
+func (d disk) unopened(top, prefix string) ([]dataset.File, error) {
+	files, err := d.Root.Folder(top, prefix, folder.FollowWithinRoot)
+	return slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular }), err
+}
+
 func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
 	if prefix == top {
 		d.ForgetDevices(0)
 	}
-	files, err := d.Root.Folder(top, prefix, folder.FollowWithinRoot)
+	files, err := d.unopened(top, prefix)
 	if err != nil {
 		return nil, err
 	}
-	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode == fs.ModeIrregular })
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	mount := d.Mount().ID

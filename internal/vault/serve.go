@@ -48,6 +48,9 @@ func (name entryName) MarshalJSON() ([]byte, error) {
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
 const depthHeader = "Mete-Depth"
 
+// modesOnlyHeader asks for a listing without versions, hashes or times. To learn those, the vault may have to open each file.
+const modesOnlyHeader = "Mete-Modes-Only"
+
 // modeHeader has a file's or a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
 const modeHeader = "Mete-Mode"
 
@@ -66,7 +69,11 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		depth = min(depth, said)
 	}
 	steps := strings.SplitAfter(prefix, "/") // of which the last is empty
-	files, err := v.config.Data.Folder(strings.Join(steps[:len(steps)-1-depth], ""), prefix)
+	list, modesOnly := v.config.Data.Folder, r.Header.Get(modesOnlyHeader) != ""
+	if d, ok := v.config.Data.(disk); ok && modesOnly {
+		list = d.unopened
+	}
+	files, err := list(strings.Join(steps[:len(steps)-1-depth], ""), prefix)
 	if errors.Is(err, syscall.ELOOP) { // asking again would not help
 		v.config.Log.Error("cannot serve", "path", r.URL.Path, "error", err)
 		http.Error(w, "a loop of links; see the vault's log", http.StatusForbidden)
@@ -82,7 +89,10 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	if d, ok := v.config.Data.(interface{ IsMount(prefix string) bool }); ok && d.IsMount(prefix) {
 		w.Header().Set(mountHeader, "1")
 	}
-	w.Header().Set("Vary", depthHeader)
+	w.Header().Set("Vary", depthHeader+", "+modesOnlyHeader)
+	if modesOnly {
+		w.Header().Set("Cache-Control", "no-store")
+	}
 	entries := []entry{}
 	for _, f := range files {
 		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link.String(), ModTime: f.ModTime}
@@ -95,7 +105,9 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		if f.Mode.Perm() != 0 {
 			e.Mode = fmt.Sprintf("%o", uint32(f.Mode.Perm()))
 		}
-		if utf8.ValidString(f.Name) { // no other is served
+		if modesOnly {
+			e.ETag, e.ModTime = "", 0
+		} else if utf8.ValidString(f.Name) { // no other is served
 			sum, err := v.listedDigest(f)
 			if err != nil {
 				return err

@@ -19,16 +19,16 @@ func EarlierWalk(ctx context.Context) dataset.Hash {
 	return walk
 }
 
-type singleWalkKey struct{}
+type modesOnlyKey struct{}
 
-// WithSingleWalk tells List that the caller takes each entry by itself, and draws nothing from a name that is missing.
-// The entries then need not be those of one moment, so a source may leave out the walk that would confirm the first.
-func WithSingleWalk(ctx context.Context) context.Context {
-	return context.WithValue(ctx, singleWalkKey{}, true)
+// WithModesOnly tells List that the caller wants only the type and the mode of each name, and draws nothing from one that is missing.
+// A source may then leave out the versions, and the second walk that would show the entries to be those of one moment.
+func WithModesOnly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, modesOnlyKey{}, true)
 }
 
-// SingleWalk reports whether the context comes from WithSingleWalk.
-func SingleWalk(ctx context.Context) bool { return ctx.Value(singleWalkKey{}) != nil }
+// ModesOnly reports whether the context comes from WithModesOnly.
+func ModesOnly(ctx context.Context) bool { return ctx.Value(modesOnlyKey{}) != nil }
 
 // Recalls reports whether this process's first listing, which has this SumOfPages, is the one that an earlier process
 // made sure of. The tree then once stood so, and need not be listed again. Call it before Swap.

@@ -82,6 +82,9 @@ func (s *Server) getEntries(ctx context.Context, folder *url.URL) (index, *http.
 	if below, ok := strings.CutPrefix(folder.Path, s.base.Path); ok && s.tree {
 		header.Set("Mete-Depth", strconv.Itoa(strings.Count(below, "/"))) // by which our own vault tells the links that leave this tree
 	}
+	if backend.ModesOnly(ctx) {
+		header.Set("Mete-Modes-Only", "1") // which spares our own vault the opening of each file
+	}
 	resp, err := s.do(ctx, http.MethodGet, folder, header)
 	if backend.RefusedWith(err, http.StatusForbidden) {
 		return nil, nil, fmt.Errorf("%w, and that folders can be listed: %s", err, listingAdvice)
