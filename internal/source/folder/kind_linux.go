@@ -2,6 +2,7 @@ package folder
 
 import (
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,4 +67,18 @@ func protect(file *os.File, off int64, n int, layered bool) {
 // A read does not wait for it on most local file systems, but a search for data does, even one past the end.
 func awaitWrite(file *os.File, size int64) {
 	_, _ = unix.Seek(int(file.Fd()), size, unix.SEEK_DATA)
+}
+
+// openUnlinked is openInside for a path that has no link, in one call where that takes two for each part. It returns nil if anything fails.
+func openUnlinked(folder, inside string) *os.File {
+	root, err := unix.Open(folder, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(root)
+	fd, err := unix.Openat2(root, inside, &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(fd), strings.TrimSuffix(folder, "/")+"/"+inside)
 }

@@ -21,3 +21,5 @@ func protect(*os.File, int64, int, bool) {}
 func awaitWrite(*os.File, int64) {}
 
 func mountAt(string) (none dataset.Mount) { return none }
+
+func openUnlinked(string, string) *os.File { return nil }

@@ -89,7 +89,11 @@ func parseJSON(h http.Header, body *bufio.Reader, add func(entry) error) error {
 		return nil
 	}
 	ofNginx, ofCaddy, count := string(start) == emptyNginxFolder, false, 0
-	others, err := readNginxLines(body, func(e entry) error { count++; return add(e) })
+	readPlain := readNginxLines
+	if bytes.HasPrefix(start, []byte(ownStart)) {
+		readPlain = readOwnEntries
+	}
+	others, err := readPlain(body, func(e entry) error { count++; return add(e) })
 	if others == nil {
 		return err
 	}
