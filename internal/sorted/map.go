@@ -71,6 +71,29 @@ func (m *Map[V]) Get(name string) (v V, ok bool) {
 	return v, ok
 }
 
+// Finder returns a Get for one goroutine, which is quicker where the names mostly come in order.
+func (m *Map[V]) Finder() func(name string) (V, bool) {
+	var last *page[V]
+	var next int
+	return func(name string) (v V, ok bool) {
+		if last != nil {
+			last.mu.Lock()
+			if ok = next < len(last.entries) && last.entries[next].Name == name; ok {
+				v, next = last.entries[next].Value, next+1
+			}
+			if last.mu.Unlock(); ok {
+				return v, true
+			}
+		}
+		m.with(name, func(p *page[V], at int, found bool) {
+			if last, next, ok = p, at, found; found {
+				v, next = p.entries[at].Value, at+1
+			}
+		})
+		return v, ok
+	}
+}
+
 // Set gives a name a value.
 func (m *Map[V]) Set(name string, v V) { m.SetUnless(name, v, func(V) bool { return false }) }
 
@@ -138,7 +161,10 @@ func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
 	if !wasOpen {
 		p.entries, p.isOpen = m.decode(m.spill.load(p.encoded)), true
 	}
-	at := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Name >= name })
+	at := len(p.entries)
+	if at > 0 && p.entries[at-1].Name >= name { // or else it comes last, as each does while a page is filled in order
+		at = sort.Search(at, func(i int) bool { return p.entries[i].Name >= name })
+	}
 	use(p, at, at < len(p.entries) && p.entries[at].Name == name)
 	p.mu.Unlock()
 	if !wasOpen {

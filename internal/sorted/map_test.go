@@ -32,7 +32,13 @@ func randomValue(r *rand.Rand) value {
 func sameAs(t *testing.T, m *Map[value], want map[string]value) {
 	t.Helper()
 	var names []string
+	find := m.Finder()
 	for name, v := range m.All() {
+		if got, ok := find(name); got != v || !ok {
+			t.Fatalf("a finder has %v for %q, want %v", got, name, v)
+		} else if _, ok := find(name + "!"); ok {
+			t.Fatalf("a finder has a name after %q that was never set", name)
+		}
 		if got, _ := m.Get(name); v != want[name] || got != v {
 			t.Fatalf("%q is listed with %v and found with %v, want %v", name, v, got, want[name])
 		}

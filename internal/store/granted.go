@@ -192,9 +192,17 @@ func unknownGrants(r *receipt) *sorted.Map[grant] {
 }
 
 // rewriteGrants passes each grant through change, in parallel, and reports whether that changed any.
-func rewriteGrants(fsys disk.FS, grants *sorted.Map[grant], change func(fsys disk.FS, name string, g grant) (grant, error)) (changed bool, err error) {
+func rewriteGrants(fsys disk.FS, grants *sorted.Map[grant], change grantChange) (changed bool, err error) {
+	return rewriteGrantsInRuns(fsys, grants, func() grantChange { return change })
+}
+
+type grantChange func(fsys disk.FS, name string, g grant) (grant, error)
+
+// rewriteGrantsInRuns calls begin for each run of neighbouring names. Its result gets them in order, on one goroutine.
+func rewriteGrantsInRuns(fsys disk.FS, grants *sorted.Map[grant], begin func() grantChange) (changed bool, err error) {
 	pages := make([]bool, grants.Pages())
 	err = disk.Each(fsys, len(pages), func(fsys disk.FS, page int) (err error) {
+		change := begin()
 		pages[page] = sorted.Rewrite(grants, page, func(name string, g grant) grant {
 			if err != nil {
 				return g

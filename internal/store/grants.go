@@ -118,14 +118,19 @@ func (p *accessPlan) openLast() error {
 // noticeLast brings the last copy's records up to date in memory.
 func (p *accessPlan) noticeLast(marks []uint64) error {
 	if !p.repair && !p.last.borrowed {
-		_ = p.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
-			p.kept[file] = marks[file] != 0 && f.Name != "" && p.keep(fsys, file, marks[file])
+		_ = eachListed(p.fs, p.last.grants, p.files.index, func(fsys disk.FS, name string, g grant, file int, listed bool) error {
+			if listed && marks[file] != 0 && name != "" {
+				p.kept[file] = p.keep(fsys, file, g, marks[file])
+			}
 			return nil
 		})
 	}
-	err := p.last.noticeIfInUse(scrutiny{final: true, lazily: true, only: func(name string, _ grant) bool {
-		file, listed := p.files.index.Find(name)
-		return !listed || !p.kept[file]
+	err := p.last.noticeIfInUse(scrutiny{final: true, lazily: true, only: func() func(string, grant) bool {
+		find := p.files.index.Finder()
+		return func(name string, _ grant) bool {
+			file, listed := find(name)
+			return !listed || !p.kept[file]
+		}
 	}})
 	if p.last.rules.Changed() && !p.repair { // something else may be due now
 		clear(p.kept)
@@ -136,14 +141,14 @@ func (p *accessPlan) noticeLast(marks []uint64) error {
 
 // keep plans for a staged file and stamps it, if it is the last copy's own and needs no change. Most files of a later sync are such,
 // and cost one look. Their access lists go unread, which is safe: a list stays with its inode, and the next notice finds it.
-func (p *accessPlan) keep(fsys disk.FS, file int, mark uint64) bool {
-	name := p.layout.Files.At(file).Name
-	g, _ := p.last.grants.Get(name)
+func (p *accessPlan) keep(fsys disk.FS, file int, g grant, mark uint64) bool {
+	f := p.layout.Files.At(file)
+	name, listed := f.Name, p.policy.withMode(f).Mode.Perm()
 	info, found, _ := disk.StatIn(fsys, p.last.out, name)
 	if found = markOf(info) == mark && found; !found || g.Unknown || g.Folder || g.ID != info.ID {
 		return false
 	}
-	g = g.withSource(p.sourceMode(name, false), true)
+	g = g.withSource(p.late.over(func(string, bool) fs.FileMode { return listed })(name, false), true)
 	asLeft := info.Perm == g.Left.Perm && info.Owner == g.Left.Owner && info.Group == g.Left.Group
 	if !asLeft || !g.has(g.due(name, p.last.rules.Rules)) || p.last.out != p.out && !g.ReadOnly {
 		return false
@@ -202,6 +207,8 @@ func (p *accessPlan) addFolder(fsys disk.FS, name string) error {
 		return err
 	} else if file, listed := p.files.index.Find(name); listed && name != "" && p.stamping != nil {
 		p.stamping.add(file, name, info, withheld{})
+	} else if p.stamping != nil {
+		p.stamping.receipt.entries.Set(name, entryOf(info))
 	}
 	_, err = p.add(fsys, noFile, name, info, have)
 	return err

@@ -25,9 +25,16 @@ type scrutiny struct {
 	// elsewhere, if set, is a folder to look at in place of the copy. The grants do not change.
 	elsewhere string
 	// only, if set, chooses the entries to look at.
-	only func(name string, g grant) bool
+	only chooser
 	// lazily means that the entries which only leaves out are looked at after all, if the rules are to change.
 	lazily bool
+}
+
+// A chooser is called for each run of neighbouring names, and its result for each of those in order.
+type chooser func() func(name string, g grant) bool
+
+func where(chosen func(name string, g grant) bool) chooser {
+	return func() func(string, grant) bool { return chosen }
 }
 
 // notice changes the rules and the grants in memory. Afterwards each grant's Left is what the disk has.
@@ -37,10 +44,14 @@ func (c *standing) notice(how scrutiny) error {
 	if how.elsewhere == "" {
 		glimpses = c.policy.Overrides.watchOf(c.out).Glimpses()
 	}
-	look := func(chosen bool) error {
-		changed, err := rewriteGrants(c.fs, c.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
+	if how.only == nil {
+		how.only = where(func(string, grant) bool { return true })
+	}
+	lookAtRun := func(chosen bool) grantChange {
+		only := how.only()
+		return func(fsys disk.FS, name string, g grant) (grant, error) {
 			last, glimpsed := glimpses[name]
-			if (how.only == nil || how.only(name, g) || glimpsed && how.lazily) != chosen {
+			if (only(name, g) || glimpsed && how.lazily) != chosen {
 				return g, nil
 			}
 			next, a, err := c.observe(fsys, how, name, g)
@@ -52,7 +63,10 @@ func (c *standing) notice(how scrutiny) error {
 				allowed.Set(strings.Clone(name), *a)
 			}
 			return next, err
-		})
+		}
+	}
+	look := func(chosen bool) error {
+		changed, err := rewriteGrantsInRuns(c.fs, c.grants, func() grantChange { return lookAtRun(chosen) })
 		c.unsaved = c.unsaved || changed
 		return err
 	}
@@ -275,7 +289,7 @@ func (t *files) noteAccess(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.noticeIfInUse(scrutiny{only: func(other string, _ grant) bool { return other == name }}); err != nil {
+	if err := c.noticeIfInUse(scrutiny{only: where(func(other string, _ grant) bool { return other == name })}); err != nil {
 		return err
 	}
 	if parent, _, _ := disk.StatIn(t.fs, t.out, disk.Parent(name)); name != "" && parent.Perm&disk.OwnerWrite == 0 {

@@ -157,23 +157,29 @@ func (o *Overrides) Notice(out string, withTop bool, next string) error {
 	if c == nil {
 		return err
 	}
-	unshared := o.notSharedWith(next)
-	return c.noticeAndSave(scrutiny{trusted: true, lazily: withTop, only: func(name string, g grant) bool { return withTop && unshared(name, g) || !withTop && name != "" }})
+	how := scrutiny{trusted: true, only: where(func(name string, _ grant) bool { return name != "" })}
+	if withTop {
+		how.only, how.lazily = o.notSharedWith(next), true
+	}
+	return c.noticeAndSave(how)
 }
 
 // notSharedWith chooses the entries of one copy that are not the same file, with the same grant, in another. A switch need not look
 // at any other: a chmod of it holds in both, and the next Watch takes that for the operator's wish.
-func (o *Overrides) notSharedWith(other string) func(name string, g grant) bool {
+func (o *Overrides) notSharedWith(other string) chooser {
 	var grants *sorted.Map[grant]
 	if h, err := newHome(disk.OS, other); err == nil && other != "" && disk.OwnsFolder(h.dir) {
 		grants, _ = h.readGrants(state.Granted)
 	}
-	return func(name string, g grant) bool {
-		if grants == nil || g.Folder || g.Unknown || name == "" {
-			return true
+	if grants == nil {
+		return nil
+	}
+	return func() func(string, grant) bool {
+		find := grants.Finder()
+		return func(name string, g grant) bool {
+			there, _ := find(name)
+			return there != g || g.Folder || g.Unknown || name == ""
 		}
-		there, _ := grants.Get(name)
-		return there != g
 	}
 }
 
@@ -184,7 +190,7 @@ func (o *Overrides) NoticeSome(out string, which func(name string) bool) error {
 	if c == nil {
 		return err
 	}
-	return c.noticeAndSave(scrutiny{only: func(name string, g grant) bool { return g.Unknown && which(name) }})
+	return c.noticeAndSave(scrutiny{only: where(func(name string, g grant) bool { return g.Unknown && which(name) })})
 }
 
 // NoticeTop records the access that the top of a copy had, if no rule gives it one. The copy is gone.
@@ -265,7 +271,7 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 	if thorough {
 		unwatched = o.cover(out, c.grants.All())
 	} else {
-		how.lazily, how.only = true, func(name string, _ grant) bool { return name == "" }
+		how.lazily, how.only = true, where(func(name string, _ grant) bool { return name == "" })
 	}
 	if err := c.notice(how); err != nil {
 		return err

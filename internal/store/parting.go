@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"mete/internal/disk"
+	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
@@ -47,23 +48,26 @@ func (o *Overrides) partOpened(c *standing) (err error) {
 	return err
 }
 
-// opened returns a function that says whether a file is open further than another copy with its inode allows, and gives its name there.
-func (c *standing) opened(idle *standing) func(name string, g grant) (namesake string, opened bool) {
+// opened returns the files that are open further than another copy with their inodes allows, each with its name there.
+func (c *standing) opened(idle *standing) *sorted.Map[string] {
 	moved := map[uint64]string{} // the other copy's names for the inodes that this one does not have under the same name
+	inUse := c.grants.Finder()
 	for name, there := range idle.grants.All() {
-		if g, _ := c.grants.Get(name); there.ReadOnly && g.ID != there.ID {
+		if g, _ := inUse(name); there.ReadOnly && g.ID != there.ID {
 			moved[there.ID] = strings.Clone(name)
 		}
 	}
-	return func(name string, g grant) (string, bool) {
+	opened, find := sorted.NewMap(func(c *sorted.Coder, name, before *string) { c.Text(name, *before) }), idle.grants.Finder()
+	for name, g := range c.grants.All() {
 		namesake := cmp.Or(moved[g.ID], name)
-		there, _ := idle.grants.Get(namesake)
+		there, _ := find(namesake)
 		if g.Folder || g.Unknown || g.Refused != 0 && g.Refused == there.Refused || there.ID != g.ID || !there.ReadOnly {
-			return "", false
+			continue
+		} else if allowed := readOnly(there.Left); g.Left.Perm&^allowed.Perm != 0 || narrowed(g.Left, allowed) != g.Left {
+			opened.Set(strings.Clone(name), strings.Clone(namesake))
 		}
-		allowed := readOnly(there.Left)
-		return namesake, g.Left.Perm&^allowed.Perm != 0 || narrowed(g.Left, allowed) != g.Left
 	}
+	return opened
 }
 
 func readOnly(a disk.Access) disk.Access {
@@ -72,25 +76,25 @@ func readOnly(a disk.Access) disk.Access {
 }
 
 // hasRoomFor reports whether copies of some files would leave half of the free room to the next sync.
-func (c *standing) hasRoomFor(chosen func(name string, g grant) (string, bool)) bool {
+func (c *standing) hasRoomFor(chosen *sorted.Map[string]) bool {
 	var need disk.Space
-	for name, g := range c.grants.All() {
-		if _, copied := chosen(name, g); copied {
-			info, _, _ := disk.StatIn(c.fs, c.out, name)
-			need = need.Plus(disk.Space{Bytes: info.Size + disk.Block, Inodes: 1})
-		}
+	for name := range chosen.All() {
+		info, _, _ := disk.StatIn(c.fs, c.out, name)
+		need = need.Plus(disk.Space{Bytes: info.Size + disk.Block, Inodes: 1})
 	}
 	return need.Plus(need).Fits(disk.FreeSpaceIn(c.fs, c.dir))
 }
 
 func (p *parting) partFrom(idle *standing) error {
 	opened := p.opened(idle)
-	if !p.hasRoomFor(opened) {
+	if opened.Empty() {
+		return nil
+	} else if !p.hasRoomFor(opened) {
 		p.cramped.Store(true)
 	}
 	stillShared := newGrants() // by the other copy's names
 	changed, err := rewriteGrants(p.fs, p.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
-		namesake, opened := opened(name, g)
+		namesake, opened := opened.Get(name)
 		if !opened {
 			return g, nil
 		}

@@ -254,8 +254,7 @@ func (s *Store) TakeTwin() error {
 	}
 	t.relisted(filepath.Dir(twin)) // or else a power cut could give it back its name, with the job's writes
 	t.twinLinks = make([]uint64, len(t.each))
-	err = eachEntry(s.fs, last.entries, func(fsys disk.FS, name string, e entry) error {
-		file, listed := t.index.Find(name)
+	err = eachListed(s.fs, last.entries, t.index, func(fsys disk.FS, name string, e entry, file int, listed bool) error {
 		if e.Type == 0 && listed && regular(s.layout.Files.At(file)) && s.layout.Files.Size(file) > 0 {
 			if info, there, err := disk.StatIn(fsys, taken, name); !there {
 				return err
