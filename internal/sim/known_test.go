@@ -28,7 +28,7 @@ func TestAPeerThatLosesItsDiskJustAfterDoneIsRefilled(t *testing.T) {
 func TestHostileFollowersCostLittleTime(t *testing.T) {
 	t.Parallel()
 	var broken error
-	for seed := uint64(1); seed <= 4 && broken == nil; seed++ { // one night in several is quick by luck
+	for seed := uint64(1); seed <= 12 && broken == nil; seed++ { // about every other night is quick
 		c := followed(job.Seal, 6, 20, true)
 		c.Seed = seed
 		c.VaultRate *= 20 // so that the links bound the night

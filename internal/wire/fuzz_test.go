@@ -23,6 +23,7 @@ func examples() []Message {
 		&SeatDone{Job: hash, From: Holder{ID: 7, Finished: true}},
 		&Peers{From: Node{Address: ":1"}, Nodes: []Node{{Address: "a:2", Place: place.Parse("eu/b/7")}}, Brief: true},
 		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Report{Piece: 2}, &Delegate{Pieces: []int{5, 6}}, &Gone{Peers: []int{7, 0}},
+		&Volunteers{Members: []uint64{5, 1}},
 		&Recipe{Index: 3, Check: Check{1}, Data: []byte("less")}, &Redo{Piece: 3, Check: Check{1}},
 		&Offer{IDs: []NoteID{{ClaimsNote, 300, 9}, {FarewellNote, 2, 0}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{EvidenceNote, 3, 0}}}, &claims,
 		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},

@@ -43,6 +43,8 @@ func (a *Advisor) attend(d duty) (done bool) {
 		return true
 	case v.Busy(i) || a.awaits(d):
 		return false
+	case a.job.Seats && v.Kind(i) != verify.Page && !a.Swarm.Briefed(): // this peer may yet lose its seat
+		return false
 	}
 	if _, still := a.duty(i); !still {
 		return true
@@ -101,7 +103,7 @@ func (a *Advisor) lookedAround() bool {
 	}
 	waited, greeting := a.now-a.awake, a.Swarm.Greeting()
 	switch {
-	case waited < settleIn && (greeting != swarm.SomeAtWork || a.started):
+	case waited < settleIn && (greeting != swarm.SomeAtWork && !a.inFormedCrew() || a.started):
 		return false
 	case waited < a.patience() && (greeting == swarm.Unanswered || a.Gossip.Catching() && a.View.Ledger.Batches(a.View.Self) == 0 && a.late()):
 		return false // either end may only be short of a processor

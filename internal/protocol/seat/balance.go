@@ -31,6 +31,9 @@ func (t *Table) dueHere() (seats []int) {
 	own := &zone{at: t.Node.Place.WholeZone()}
 	zones := []*zone{own}
 	for n := range t.seats {
+		if !t.Heard(n) {
+			continue
+		}
 		at := t.seats[n].holder.Node.Place.WholeZone()
 		i := slices.IndexFunc(zones, func(z *zone) bool { return z.at == at })
 		if i < 0 {

@@ -137,6 +137,9 @@ func (s *Swarm) pull(l *link) {
 	}
 	if l.remote() { // each lane stands idle for a round trip, unless its next piece has been asked for
 		window += f.lanes * size
+		if s.advice.Short() && !s.flow.Congested() { // it is over before a window could grow
+			window = max(window, min(8*size, shortWindow))
+		}
 	} else if f.lanes > 0 {
 		window = max(window, (f.lanes+1)*size)
 	}
@@ -301,12 +304,16 @@ func (s *Swarm) ageFarOffers() {
 	for w := range abroad {
 		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
 			s.pulls.missed[i]++
-			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(s.siteSize())
-			if s.pulls.missed[i] >= farPatience && draw < 1<<(s.pulls.missed[i]-farPatience) {
+			if s.pulls.missed[i] >= farPatience && s.drawFor(i) < 1<<(s.pulls.missed[i]-farPatience) {
 				s.pulls.overdue.Add(i)
 			}
 		}
 	}
+}
+
+// drawFor is this peer's place in its site's queue to fetch a piece from abroad.
+func (s *Swarm) drawFor(i int) uint64 {
+	return (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(s.siteSize())
 }
 
 // doubtOffers lets a finished neighbour further away be asked for what near ones offer, once this peer has gone hungry

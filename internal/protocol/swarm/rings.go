@@ -56,7 +56,7 @@ func (s *Swarm) tendLinks() {
 	}
 	var taken []int
 	for _, r := range s.rings[s.restingRings():] {
-		taken = s.tendRing(r, taken)
+		taken = s.tendRing(s.amongVolunteers(r), taken)
 	}
 	s.pruneLinks(taken)
 	s.tendOpenLinks()

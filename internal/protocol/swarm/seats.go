@@ -99,10 +99,10 @@ func (s *Swarm) tendExports() {
 	var chosen []*link
 	for _, seats := range s.seeker.importers {
 		at := slices.IndexFunc(seats, s.mayAnswer)
-		if using := slices.IndexFunc(seats, func(seat int) bool { l := s.linkTo(seat); return l != nil && l.exports }); using >= 0 && (at < 0 || s.contacts[seats[at]].failures > 0 || s.now-s.linkTo(seats[using]).born > 2*shortTrial) {
-			at = using // one that has failed before is not worth losing a working link for, and a new importer would fetch it all again
+		if using := slices.IndexFunc(seats, func(seat int) bool { l := s.linkTo(seat); return l != nil && (l.exports || s.advice.Short()) }); using >= 0 && (at < 0 || s.advice.Short() || s.contacts[seats[at]].failures > 0 || s.now-s.linkTo(seats[using]).born > 2*shortTrial) {
+			at = using // one that has failed before is not worth losing a working link for, and a new importer would fetch it all again, or come too late
 		}
-		if at < 0 {
+		if at < 0 || s.linkTo(seats[at]) == nil && s.advice.Short() && slices.ContainsFunc(seats, s.callsToExport) {
 			continue
 		} else if l := s.linkTo(seats[at]); l != nil {
 			chosen = append(chosen, l)
@@ -120,6 +120,12 @@ func (s *Swarm) tendExports() {
 		}
 	}
 	s.makeRoomForExports()
+}
+
+// callsToExport reports whether a call to make an importer of a seat's holder is under way, and may yet be answered.
+func (s *Swarm) callsToExport(seat int) bool {
+	c := s.callTo(seat, s.seatAddress(seat))
+	return c != nil && c.exports && s.mayAnswer(seat)
 }
 
 // linkTo returns a link with a seat's holder, or nil. It may be one that the holder has dialled, since two often export to each other.

@@ -1,0 +1,1 @@
+# Few readers for a small change
