@@ -54,6 +54,8 @@ type Event struct {
 	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
 	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
 
+	Passing bool `json:"-"` // with mismatch: it is to be expected for a moment, and is no cause for a warning
+
 	ID      string `json:"id,omitempty"` // of the job; nodes that work together have the same
 	Role    Role   `json:"role,omitempty"`
 	Members int    `json:"members,omitempty"`

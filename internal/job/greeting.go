@@ -48,6 +48,9 @@ func (j *Job) OtherVersions(other wire.Terms) (tag string, only bool) {
 // IsChoice reports whether this peer has asked the vault for a release by its name, or for only some files. Those end its Request.
 func (j *Job) IsChoice() bool { return j.Request != "" && !strings.HasSuffix(j.Request, " ") }
 
+// OtherSeals reports whether two jobs are sealed releases of one dataset, as those of two agents are until both have noticed the later one.
+func OtherSeals(a, b wire.Terms) bool { return SameDataset(a, b) && a[termSeal] != b[termSeal] }
+
 // OtherRequests reports whether two nodes are known to have asked the vault for different things.
 func OtherRequests(a, b wire.Terms) bool {
 	return a[termRequest] != "" && b[termRequest] != "" && !SameDataset(a, b)

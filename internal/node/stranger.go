@@ -13,6 +13,9 @@ import (
 // loanExpected is how long a follower looks for a lender, before it reports the nodes that work on other jobs.
 const loanExpected = 3 * time.Second
 
+// releaseSpreads is how long an agent gives the others to notice a release. It warns of them only if it is then still waiting.
+const releaseSpreads = time.Minute
+
 // stranger tells the operator why another node cannot work with this one.
 func (n *Node) stranger(e step.Stranger) {
 	var reason string
@@ -43,5 +46,9 @@ func (n *Node) stranger(e step.Stranger) {
 			return
 		}
 	}
-	n.report(event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason})
+	mismatch := event.Event{Event: event.Mismatch, Peer: n.nameOf(e.Peer, e.Name), Reason: reason,
+		Passing: n.cfg.Linger == Forever && job.OtherSeals(e.Hello.Terms, n.job.Terms())}
+	if n.report(mismatch); mismatch.Passing && backoff.Sleep(n.ctx, releaseSpreads) == nil && n.Status().Waiting != "" {
+		n.cfg.Log.Warn("a peer disagrees", "peer", mismatch.Peer, "how", reason)
+	}
 }
