@@ -14,6 +14,7 @@
 //	blocks.go    the delta that spares its receiver a read
 //	pack.go      the delta of a pack
 //	proof.go     the hash by which a delta is known to have given its sender's bytes
+//	coders.go    the buffers for encoding and decoding
 //	cache.go     the recipes that are kept
 package exchange
 
@@ -89,8 +90,8 @@ type Exchange struct {
 	cache      *cache
 	stop       context.CancelFunc
 
-	encoders    chan *encoder
-	decoders    chan *decoder
+	encoders    *coders[encoder]
+	decoders    *coders[decoder]
 	encoding    [64]sync.Mutex // by piece, so that links that want the same one wait for each other
 	compressing *rate.Limiter  // in bytes
 	pace        gauge          // of all links together
@@ -116,18 +117,12 @@ func New(cfg Config) *Exchange {
 	pace := compressPerCore * max(cores/4, 1)
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, root: cfg.Root, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
-		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
+		encoders: newCoders[encoder](min(workers, 4)), decoders: newCoders[decoder](workers)}
 	if x.inPlace, x.last, x.unread = cfg.InPlace, cfg.Last, cfg.Unread; cfg.InPlace == nil || !step.TakesUnread(cfg.Job) {
 		x.inPlace = func(int) []dataset.Hash { return nil }
 	}
 	if x.remembered = cfg.Remembered; x.remembered == nil {
 		x.remembered = func(int) digest.Part { return nil }
-	}
-	for range cap(x.encoders) {
-		x.encoders <- &encoder{}
-	}
-	for range cap(x.decoders) {
-		x.decoders <- &decoder{}
 	}
 	return x
 }
@@ -267,8 +262,8 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 	if recipe.UsesBase(made) {
 		form = delta
 	}
-	d := <-x.decoders
-	defer func() { x.decoders <- d }()
+	d := x.decoders.take()
+	defer x.decoders.giveBack(d)
 	d.piece = slices.Grow(d.piece[:0], at.Size)[:at.Size]
 	var b *base
 	var unread []dataset.Hash

@@ -141,8 +141,8 @@ func (x *Exchange) Prepare(piece int, root dataset.Hash, data, last []byte) {
 	turn := &x.encoding[piece%len(x.encoding)]
 	turn.Lock()
 	defer turn.Unlock()
-	e := <-x.encoders
-	defer func() { x.encoders <- e }()
+	e := x.encoders.take()
+	defer x.encoders.giveBack(e)
 	at, k := x.job.Layout.Piece(piece), key{piece, delta}
 	if last != nil {
 		var made []byte
@@ -192,8 +192,8 @@ func (x *Exchange) encode(k key, root dataset.Hash, b *base) {
 	if k.form == compressed && !x.compressing.AllowN(time.Now(), at.Size) {
 		return
 	}
-	e := <-x.encoders
-	defer func() { x.encoders <- e }()
+	e := x.encoders.take()
+	defer x.encoders.giveBack(e)
 	e.piece = slices.Grow(e.piece[:0], at.Size)[:at.Size]
 	if unmoved {
 		x.cache.keep(k, root, x.withProof(e.Unmoved(e.piece, at.Offset), k.piece, root, e.piece))
