@@ -16,8 +16,17 @@ import (
 // sameRelease returns the test of whether two finished versions count as one for --keep. They do if they hold the same data,
 // or differ only in what a seal has told of one of them: modes, links and hidden files.
 // It reads each version's records once, since an age may keep thousands, and all are compared with each other.
-func (s *versions) sameRelease(ctx context.Context) func(a, b version) bool {
-	digest, tells := remembered(func(v version) string { return s.digest(ctx, v) }), remembered(s.tells)
+//
+// A version that was overtaken just before its switch has no digest, and is not worth reading for one. It has never been
+// in use, so it comes last, and takes no other's place by counting as a release of its own.
+func (s *versions) sameRelease(ctx context.Context, uses map[version]use) func(a, b version) bool {
+	digest := remembered(func(v version) string {
+		if _, shown := uses[v]; !shown && !s.hasNote(v, digestNote) {
+			return ""
+		}
+		return s.digest(ctx, v)
+	})
+	tells := remembered(s.tells)
 	return func(a, b version) bool {
 		if alike := a == b || digest(a) != "" && digest(a) == digest(b) && s.sameEntries(a, b, false); alike || a.data == b.data {
 			return alike
