@@ -20,7 +20,7 @@ func (c *Checker) keepPart(index int, data []byte, part digest.Part) place {
 
 func (c *Checker) hashPart(index int, data []byte) (part digest.Part) {
 	for e := range c.Layout.Extents(index) {
-		part = append(part, digest.PartOf(c.Layout.Files[e.File].Size, e.Offset, e.Of(data))...)
+		part = append(part, digest.PartOf(c.Layout.Files.Size(e.File), e.Offset, e.Of(data))...)
 	}
 	return part
 }
@@ -99,7 +99,7 @@ var emptyDigest = digest.SumOf(nil)
 
 // Of returns the digest of a file that digest.Covers. It reports false if the disk has lost that meanwhile.
 func (d Digests) Of(file int) (_ digest.Sum, ok bool) {
-	if d.layout.Files[file].Size == 0 {
+	if d.layout.Files.Size(file) == 0 {
 		return emptyDigest, true
 	}
 	return d.of(file)
@@ -129,7 +129,7 @@ func (c *Checker) join(u *unit) (at place) {
 		_, at = c.partOf(int(u.first), nil)
 		return at
 	}
-	sum := digest.Join(c.Layout.Files[c.Layout.Piece(int(u.first)).File].Size, func(yield func(digest.Part) bool) {
+	sum := digest.Join(c.Layout.Files.Size(c.Layout.Piece(int(u.first)).File), func(yield func(digest.Part) bool) {
 		var part digest.Part
 		for index := int(u.first); index < int(u.end); index++ {
 			if at != 0 && c.piece(index).part == at {

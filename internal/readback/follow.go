@@ -64,18 +64,29 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 		wrong, _ := f.end() // Finish will meet the same error
 		c.report(wrong)
 	}()
+	c.awaitAhead(d)
+	c.endAhead()
 	pause := longPause
 	if overlap { // The first guess is that the disk reads a little faster than the data comes.
 		f.startAt, pause = c.total/32*31, shortPause
 	}
 	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
 		f.overlookGathering()
-		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= float64(f.total) && !f.overlap() {
+		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= f.reach() && !f.overlap() {
 			return
 		} else if f.stalled() {
 			f.readUnseen()
 		}
 	}
+}
+
+// reach is the most that a pass may expect to read before the download ends, and still begin. With small files both keep
+// the processors busy, so the download slows down to about half of the speed that it has had alone.
+func (f *follower) reach() float64 {
+	if f.hasSmallFiles() {
+		return float64(f.total) / 2
+	}
+	return float64(f.total)
 }
 
 // goesOn waits for so long, and reports whether the download is still under way.
@@ -181,6 +192,7 @@ func (c *Checker) mayRest() bool {
 func (f *follower) renewOldest() (bytes int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.aheadIn = 0 // its checks are the oldest
 	most := len(f.pieces)/renewedParts + 1
 	if len(f.oldest) == 0 {
 		for index := range f.pieces {

@@ -1,6 +1,8 @@
 package readback
 
 import (
+	"bytes"
+
 	"mete/internal/dataset"
 	"mete/internal/digest"
 )
@@ -28,7 +30,7 @@ func (c *Checker) fits(index int, part digest.Part) bool {
 	if at.Pack {
 		return len(part) == (c.Layout.ExtentsBefore(index+1)-c.Layout.ExtentsBefore(index))*len(digest.Sum{})
 	}
-	return part.IsFor(c.Layout.Files[at.File].Size, at.Offset, at.Size)
+	return part.IsFor(c.Layout.Files.Size(at.File), at.Offset, at.Size)
 }
 
 // acceptUnread marks a piece as checked that has not been read whole. It refuses unless the node's own hashes prove the piece.
@@ -39,6 +41,8 @@ func (c *Checker) acceptUnread(index int, as piece, own ownHashes) bool {
 	}
 	if as.part == 0 && own.part != nil {
 		as.part = c.parts.put(own.part)
+	} else if known, ok := c.parts.get(as.part, nil); ok && own.part != nil && !bytes.Equal(known, own.part) { // a root of XXH3 can be forged
+		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -27,6 +27,12 @@ type History struct {
 	mu        sync.Mutex
 	published *record // of the last copy that was published
 	twin      *record // of that copy's twin
+	ahead     *ahead  // that no job has taken over yet
+
+	// These are the last published copy's.
+	hashFile  FileHash
+	pieceSize int64
+	scratch   string
 }
 
 // SetClock is for tests. It comes before any other call.
@@ -100,7 +106,7 @@ func (c *Checker) Published() {
 			r.roots[index], _ = c.Disk.SyncedRoot(index)
 			nth := int32(0)
 			for e := range c.Layout.Extents(index) {
-				if f := (recordedFile{size: c.Layout.Files[e.File].Size, mark: c.markOf(e.File), piece: int32(index), nth: nth, file: int32(e.File)}); e.Offset == 0 && f.mark != 0 {
+				if f := (recordedFile{size: c.Layout.Files.Size(e.File), mark: c.markOf(e.File), piece: int32(index), nth: nth, file: int32(e.File)}); e.Offset == 0 && f.mark != 0 {
 					if r.files = append(r.files, f); !c.Layout.Piece(index).Pack {
 						r.paths[r.roots[index]] = recordedPath{f, c.Disk.Path(e.File)}
 					}
@@ -111,10 +117,19 @@ func (c *Checker) Published() {
 		r.sortFiles()
 		c.History.marks.Keep(func(mark tripwire.Mark) bool { _, ok := r.find(mark); return ok })
 	}
+	go c.ahead.close() // Close waits for it
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.served, c.record, c.earlier = true, r, earlier{}
+	c.served, c.record, c.earlier, c.aheadIn = true, r, earlier{}, 0
 	c.History.replace(r)
+	c.History.noteKind(&c.Config)
+}
+
+// noteKind remembers what the next read-ahead needs to know of a job.
+func (h *History) noteKind(cfg *Config) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.hashFile, h.pieceSize, h.scratch = cfg.HashFile, int64(cfg.Layout.PieceSize()), cfg.Scratch
 }
 
 // replace forgets everything, and then remembers a published copy, unless that is nil.
@@ -146,7 +161,7 @@ func (c *Checker) retract() {
 
 // disbelieve follows any sign that the disk has lost something. No check of an earlier job counts after that. The caller holds mu.
 func (c *Checker) disbelieve() {
-	if c.record, c.earlier = nil, (earlier{}); !c.ofTwin {
+	if c.record, c.earlier, c.aheadIn = nil, (earlier{}), 0; !c.ofTwin {
 		c.History.replace(nil)
 	}
 }

@@ -39,12 +39,16 @@ type version struct {
 	rot   func(file int, offset int64, data []byte) // if set, it sees each read
 }
 
-func (v *version) Path(file int) string { return filepath.Join(v.folder, v.layout.Files[file].Name) }
+func (v *version) Path(file int) string { return filepath.Join(v.folder, v.layout.Files.At(file).Name) }
 func (v *version) Reopen(int)           {}
 func (v *version) Unpin(int) error      { return nil }
 
-func (v *version) UnpinPack(piece int) (tripwire.Stamp, error) { return v.PackStamp(piece, nil), nil }
-func (v *version) CheckCachedFile(int, []byte) error           { return nil }
+func (v *version) CheckCachedFile(int, []byte) error { return nil }
+
+func (v *version) UnpinPack(piece int) (all tripwire.Stamp, each []tripwire.Stamp, _ error) {
+	all = v.PackStamp(piece, func(_ int, one tripwire.Stamp) { each = append(each, one) })
+	return all, each, nil
+}
 
 func (v *version) PackStamp(piece int, each func(int, tripwire.Stamp)) (all tripwire.Stamp) {
 	for e := range v.layout.Extents(piece) {
@@ -74,7 +78,13 @@ func (v *version) ReadStoredRange(file int, offset int64, size int, buf []byte) 
 
 func (v *version) ReadPackStored(piece int, buf []byte) ([]byte, error) {
 	v.read[1].Add(int64(v.layout.Piece(piece).Size))
-	return v.twinDisk.ReadPackStored(piece, buf)
+	data, err := v.twinDisk.ReadPackStored(piece, buf)
+	for e := range v.layout.Extents(piece) {
+		if err == nil && v.rot != nil {
+			v.rot(e.File, 0, e.Of(data))
+		}
+	}
+	return data, err
 }
 
 func newVersion(t *testing.T, h *History, folder string, truth [][]byte) *version {
@@ -101,7 +111,8 @@ func newVersion(t *testing.T, h *History, folder string, truth [][]byte) *versio
 		v.roots = append(v.roots, root)
 	}
 	v.Checker = New(Config{Layout: layout, Disk: v, History: h, Hash: hash, ExtentRoot: extentRoot, JoinRoots: merkle.RootOf, CheapRoots: true,
-		ErrLost: os.ErrNotExist, Retry: func(_ int, read func() error) error { return read() }})
+		HashFile: func(data []byte) (dataset.Hash, digest.Part) { return digest.Entry(int64(len(data)), 0, data) },
+		ErrLost:  os.ErrNotExist, Retry: func(_ int, read func() error) error { return read() }})
 	return v
 }
 
@@ -160,7 +171,7 @@ func (n *twoNights) write(hidden bool, path string, offset int64, data ...byte) 
 
 // spoil is another program's write. It comes at once, so that it may well leave even the change time as it was.
 func (n *twoNights) spoil(folder string, file int, offset int64) {
-	n.write(false, filepath.Join(folder, n.first.layout.Files[file].Name), offset, ^n.first.truth[file][offset])
+	n.write(false, filepath.Join(folder, n.first.layout.Files.At(file).Name), offset, ^n.first.truth[file][offset])
 }
 
 // miswrite is a write of the second job's own that damages the large file.

@@ -5,6 +5,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
+	"mete/internal/tripwire"
 )
 
 // An earlier job's check stands for an extent of this job if all of these hold:
@@ -48,21 +49,25 @@ func (c *Checker) vouch(from earlier, e dataset.Extent, inPlace bool) (v voucher
 	return v, true
 }
 
-// inherit tries to pass a claimed piece on earlier checks. Of a pack it reads the files that have none, into buf.
+// inherit tries to pass a claimed piece on the checks of an earlier job or of the read-ahead; stamps are for the latter. Of a pack it reads the files that have none, into buf.
 // It reports false if the piece must be read as usual. Each piece is tried once, so that any later check is a real one.
-func (c *Checker) inherit(index int, was piece, buf []byte) bool {
+func (c *Checker) inherit(index int, was piece, stamps []tripwire.Stamp, buf []byte) bool {
 	c.mu.Lock()
 	from, u, tried := c.earlier, c.units[was.unit], c.pieces[index].tried
 	c.pieces[index].tried = true
 	c.mu.Unlock()
-	if from.published == nil || tried || was.replaced {
+	vouch := c.readAhead(was, stamps)
+	if from.published != nil {
+		vouch, was.pass = func(_ int, e dataset.Extent) (voucher, bool) { return c.vouch(from, e, was.inPlace) }, 0
+	}
+	if vouch == nil || tried || was.replaced {
 		return false
 	}
 	extents := slices.Collect(c.Layout.Extents(index))
 	vouchers, lacking := make([]voucher, len(extents)), []int(nil)
 	for nth, e := range extents {
 		var ok bool
-		if vouchers[nth], ok = c.vouch(from, e, was.inPlace); !ok {
+		if vouchers[nth], ok = vouch(nth, e); !ok {
 			lacking = append(lacking, nth)
 		}
 	}
@@ -88,9 +93,11 @@ func (c *Checker) inherit(index int, was piece, buf []byte) bool {
 			return false
 		}
 	}
-	was.at, was.pass, was.head, was.tail = at, 0, vouchers[0].head, vouchers[0].tail
+	was.at, was.head, was.tail = at, vouchers[0].head, vouchers[0].tail
 	if own.root = roots[0]; c.Layout.Piece(index).Pack {
-		own.root, was.members = c.JoinRoots(roots), c.keepMembers(roots)
+		if own.root = c.JoinRoots(roots); c.History.Fresh > 0 {
+			was.members = c.keepMembers(roots)
+		}
 	}
 	return c.acceptUnread(index, was, own)
 }

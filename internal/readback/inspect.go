@@ -48,7 +48,7 @@ func (c *Checker) readStored(first, end int, buf []byte) (w window, err error) {
 	}
 	from, to := at.Offset, last.Offset+int64(last.Size)
 	w.offset = from / block * block
-	w.bytes, err = c.Disk.ReadStoredRange(at.File, w.offset, int(min((to+block-1)/block*block, c.Layout.Files[at.File].Size)-w.offset), buf)
+	w.bytes, err = c.Disk.ReadStoredRange(at.File, w.offset, int(min((to+block-1)/block*block, c.Layout.Files.Size(at.File))-w.offset), buf)
 	if errors.Is(err, c.ErrLost) { // the file may have been cut short just after these pieces
 		w.bytes, err = c.Disk.ReadStoredRange(at.File, w.offset, int(to-w.offset), buf)
 	}

@@ -87,7 +87,7 @@ func (c *Checker) origin(from earlier, file int, inPlace bool) (recordedFile, bo
 	} else if f, ok = from.find(mark); ok || !inPlace || from.twin == nil {
 		return f, ok
 	}
-	w, ok := from.twin.watched[c.Layout.Files[file].Name]
+	w, ok := from.twin.watched[c.Layout.Files.At(file).Name]
 	return w.recordedFile, ok && !from.twin.wires.Tripped(w.wire, c.Disk.Path(file), true)
 }
 

@@ -12,7 +12,7 @@ func (c *Checker) hashedBySpan(index int) bool {
 		return false
 	}
 	at := c.Layout.Piece(index)
-	return !at.Pack && int64(at.Size) < c.Layout.Files[at.File].Size
+	return !at.Pack && int64(at.Size) < c.Layout.Files.Size(at.File)
 }
 
 // A finding is a piece that inspect has found right.
@@ -28,7 +28,7 @@ func (c *Checker) acceptTogether(s span, sound []finding) {
 	if len(sound) == len(s.was) && len(sound) > 1 && c.lacksParts(s) {
 		first, last := c.Layout.Piece(s.first), c.Layout.Piece(s.end()-1)
 		data := sound[0].window.slice(first.Offset, last.Offset+int64(last.Size))
-		shared = c.share(s, c.parts.put(digest.PartOf(c.Layout.Files[first.File].Size, first.Offset, data)))
+		shared = c.share(s, c.parts.put(digest.PartOf(c.Layout.Files.Size(first.File), first.Offset, data)))
 	}
 	for _, f := range sound {
 		was := s.was[f.index-s.first]

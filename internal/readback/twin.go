@@ -58,7 +58,7 @@ func (h *History) surveyTwin(ctx context.Context, layout *dataset.Layout, origin
 		if ctx.Err() != nil {
 			break
 		}
-		f, name := was, layout.Files[was.file].Name
+		f, name := was, layout.Files.At(int(was.file)).Name
 		path, wire := disk.Join(folder, name), len(twin.watched)
 		if f.mark = h.marks.Of(path, f.size >= LargeFile); f.mark == 0 || f.mark == was.mark { // a link needs no record of its own
 			continue
@@ -133,7 +133,7 @@ func (d twinDisk) SyncedRoot(piece int) (root dataset.Hash, ok bool) {
 }
 
 func (d twinDisk) ReadStoredRange(file int, offset int64, size int, buf []byte) ([]byte, error) {
-	return disk.ReadStored(disk.OS, disk.Join(d.folder, d.layout.Files[file].Name), offset, size, buf)
+	return disk.ReadStored(disk.OS, disk.Join(d.folder, d.layout.Files.At(file).Name), offset, size, buf)
 }
 
 func (d twinDisk) ReadPackStored(piece int, buf []byte) ([]byte, error) {

@@ -13,13 +13,16 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
 	"mete/internal/event"
 	. "mete/internal/fleettest"
+	"mete/internal/readback"
 	"mete/internal/state"
 )
 
@@ -27,6 +30,11 @@ var (
 	gateSeeds = flag.Int("gate-seeds", 1, "how many series of versions to play under each rule, with and without --fresh")
 	gateFirst = flag.Int("gate-first", 0, "the seed of the first such series")
 )
+
+// bulkFiles are just enough for a twin to have links, and here for a read-ahead too.
+const bulkFiles = 1000
+
+func init() { readback.LeastAhead = bulkFiles }
 
 // gateChunk makes pieces that are large enough to travel as their changed blocks.
 const gateChunk = 128 * ChunkSize
@@ -37,11 +45,13 @@ const collidingChunks = 4
 // A series is a fleet of agents that follows a tree from version to version.
 type series struct {
 	*Fleet
-	rng    *rand.Rand
-	flags  []string
-	sealed bool
-	files  map[string][]byte
-	put    map[string]digest.Sum // of each file, as the vault has it
+	rng     *rand.Rand
+	flags   []string
+	sealed  bool
+	repairs int // that an agent may need
+	bulk    int // tiny files that never change
+	files   map[string][]byte
+	put     map[string]digest.Sum // of each file, as the vault has it
 }
 
 // collidable returns random bytes that collide can change at the start of each chunk.
@@ -126,7 +136,7 @@ func (s *series) sync(awake Peers) {
 		Until(func() bool { _, err := os.Stat(state.Twin.In(state.Dir(version))); return err == nil }) // a full disk may get none
 		if done := p.Events(event.Done); done[len(done)-1].Digest != want {
 			s.Fatalf("%s reports the digest %s, not %s", p.Name, done[len(done)-1].Digest, want)
-		} else if p.Count("other bytes than were written") > 0 {
+		} else if p.Count("other bytes than were written") > s.repairs {
 			s.Fatalf("%s has had to be repaired, though its disk is sound:\n%s", p.Name, p.Output())
 		}
 	}
@@ -137,6 +147,9 @@ func (s *series) play() {
 	s.files = map[string][]byte{"large": s.collidable(4<<20 + gateChunk), "medium": s.collidable(gateChunk)}
 	for n := range 8 {
 		s.files[fmt.Sprint("small/", n)] = s.collidable(2 * ChunkSize)
+	}
+	for n := range s.bulk {
+		s.files[fmt.Sprint("tiny/", n)] = []byte(fmt.Sprint(n))
 	}
 	s.publish(s.Peers)
 	for _, sleeps := range []bool{true, false} {
@@ -179,28 +192,60 @@ func TestEveryWayIntoACopyGivesTheVaultsBytes(t *testing.T) {
 	liars := []string{"--faults", "byzantine", "--liars", "0.34"}
 	for rule, c := range map[string]struct {
 		hashed, sealed bool
+		bulk           int
 		flags          []string
 	}{
 		"crash":             {},
 		"crash_with_hashes": {hashed: true},
 		"checksum":          {hashed: true, flags: liars},
+		"crash_read_ahead":  {bulk: bulkFiles},
+		"seal_read_ahead":   {bulk: bulkFiles, sealed: true, flags: liars},
 		"quorum":            {flags: liars},
 		"seal":              {sealed: true, flags: liars},
 	} {
 		for _, fresh := range []string{"0", "24h"} {
-			for seed := *gateFirst; seed < *gateFirst+*gateSeeds; seed++ {
+			for seed := *gateFirst; seed < *gateFirst+*gateSeeds && (c.bulk == 0 || fresh == "0"); seed++ {
 				t.Run(fmt.Sprintf("%s,fresh=%s,%d", rule, fresh, seed), func(t *testing.T) {
 					Run(t, 3, func(f *Fleet) {
 						f.Vault.Config.Digest = c.hashed
-						s := &series{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 1)), sealed: c.sealed, put: map[string]digest.Sum{}}
+						s := &series{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 1)), sealed: c.sealed, bulk: c.bulk, put: map[string]digest.Sum{}}
 						s.flags = append([]string{"--every", "1h", "--settle", "0s", "--beta", "0.34", "--chunk-size", fmt.Sprint(gateChunk),
-							"--fresh", fresh, fmt.Sprint("--hard-links=", seed%2 == 1)}, c.flags...)
+							"--fresh", fresh, fmt.Sprint("--hard-links=", seed%2 == 1 || c.bulk > 0)}, c.flags...)
 						s.play()
 					})
 				})
 			}
 		}
 	}
+}
+
+// The new version has the file by a hard link, and its bytes were right when they were read ahead.
+func TestAWriteAfterTheReadAheadIsRepairedBeforeTheSwitch(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := &series{Fleet: f, sealed: true, files: map[string][]byte{}, put: map[string]digest.Sum{}}, f.Peers[0]
+		s.flags = []string{"--every", "1h", "--settle", "0s", "--hard-links", "--chunk-size", fmt.Sprint(gateChunk)}
+		for n := range bulkFiles {
+			s.files[fmt.Sprint("tiny/", n)] = []byte(fmt.Sprint(n))
+		}
+		s.publish(f.Peers)
+		victim := filepath.Join(p.Out, "current", "tiny", "1")
+		spoil := sync.OnceFunc(func() {
+			time.Sleep(time.Millisecond) // in which all else comes to rest
+			info, err := os.Stat(victim)
+			f.Must(err)
+			f.Must(errors.Join(os.Chmod(victim, 0o644), os.WriteFile(victim, []byte("x"), 0), os.Chmod(victim, info.Mode()), os.Chtimes(victim, info.ModTime(), info.ModTime())))
+		})
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if reader, _, _ := r.BasicAuth(); reader == p.Name && r.Header.Get("Range") != "" && path.Base(r.URL.Path) == "history" {
+				spoil()
+			}
+			vault.ServeHTTP(w, r)
+		})
+		s.repairs = 1
+		if s.publish(f.Peers); p.Count("other bytes than were written") == 0 {
+			f.Fatalf("no pass has met the write, so the test shows nothing:\n%s", p.Output())
+		}
+	})
 }
 
 // The crash rule's roots cannot tell the two apart, so only the file's hash shows a repair to be wrong.
