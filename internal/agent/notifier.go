@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -87,11 +88,22 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 	if caller, tags := n.caller, n.tags.Load(); caller != nil && count > 0 {
 		n.calls.Go(func() { caller.Spread(ctx, count, tags, flags) })
-		followers, _ := n.host.Followers(count)
-		for _, address := range followers {
+		for _, address := range n.someFollowers(count) {
 			n.calls.Go(func() { caller.CallAt(ctx, address, tags, flags) })
 		}
 	}
+}
+
+// someFollowers returns so many addresses at random, first of those heard from lately. A day after the last job
+// those may be only the nodes of --join, through which alone the news would then have to pass.
+func (n *notifier) someFollowers(count int) []string {
+	addresses, _ := n.host.Followers(count)
+	for _, address := range n.host.Known(count + len(addresses)) {
+		if len(addresses) < count && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // close takes no more notifications, and waits for the calls in progress, which end with their context.
