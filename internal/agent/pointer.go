@@ -166,6 +166,7 @@ func (a *agent) currentPointer(ctx context.Context, r repo.Reader) (*repo.Pointe
 // listRelease is list for a repository. It reads the pointer, and the seal of the release that is due.
 func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, name string) error {
 	r, sign := a.keepingOrder(r, name), manifestSign
+	s.terms.ForRelease(a.source).Recall(ctx, a.versions.locked())
 	err := source.Retry(ctx, a.retrying, func() error {
 		p, err := a.currentPointer(ctx, r)
 		if err != nil {

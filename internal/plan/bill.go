@@ -124,15 +124,27 @@ func (q Question) idleDay() Bill {
 	a.add(lists, watching*day/float64(pace.Round(lists)))
 	a.add(files, watching*day/float64(pace.Round(files)))
 	b := q.bill(a, q.nodes())
-	if q.Release { // each check reads the pointer
-		checks, size := round(day/float64(pace.Signs())*float64(q.nodes())), int64(max(q.ChunkSize, 1))
-		b.Asks, b.Reads, b.Chunks = b.Asks-checks, checks, checks*((pointerBytes+size-1)/size)
+	for _, d := range q.Documents {
+		if d.Again > 0 { // its version is only a time and a size, so a check reads it now and then
+			reads := round(day / float64(max(d.Again, pace.Signs())) * float64(q.nodes()))
+			b.Asks, b.Reads, b.Chunks = max(b.Asks-reads, 0), b.Reads+reads, b.Chunks+reads*chunksIn(d.Bytes, q.ChunkSize)
+		}
 	}
 	return q.Prices.price(b)
 }
 
-// pointerBytes is about the size of a repository's pointer outside a roll-out.
-const pointerBytes = 800
+func chunksIn(bytes int64, chunkSize int) int64 {
+	return (bytes + int64(chunkSize) - 1) / int64(chunkSize)
+}
+
+// documents is what each node reads of the Documents for one sync.
+func (q Question) documents() (r reads) {
+	for _, d := range q.Documents {
+		chunks := float64(chunksIn(d.Bytes, q.ChunkSize))
+		r = r.plus(reads{chunks, chunks, 1})
+	}
+	return r
+}
 
 // downloadPart is how much the usual S3 clients ask for at a time.
 const downloadPart = 8 << 20

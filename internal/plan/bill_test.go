@@ -30,11 +30,11 @@ func TestALargeFleetIsWarnedOfListingALargeTree(t *testing.T) {
 	}
 }
 
-func TestIdleAgentsOfARepositoryPayForEachCheckOfItsPointer(t *testing.T) {
-	for release, want := range map[bool]int64{false: 0, true: 800 * 24 * 60} {
-		q := Question{Release: release, Peers: 800, Every: time.Minute, ChunkSize: 10_000}
+func TestIdleAgentsPayOnlyForAPointerWhoseVersionProvesNothing(t *testing.T) {
+	for again, want := range map[time.Duration]int64{0: 0, time.Hour: 800 * 24, time.Nanosecond: 800 * 24 * 60} {
+		q := Question{Documents: []source.Upkeep{{Bytes: 800, Again: again}}, Peers: 800, Every: time.Minute, ChunkSize: 10_000}
 		if b := q.idleDay(); b.Chunks != want || b.Reads+b.Asks != 800*24*60 {
-			t.Errorf("with a repository (%t), an idle day takes %d chunks and %d requests", release, b.Chunks, b.Reads+b.Asks)
+			t.Errorf("with a pointer that is read again after %v, an idle day takes %d chunks and %d requests", again, b.Chunks, b.Reads+b.Asks)
 		}
 	}
 }

@@ -40,8 +40,8 @@ type Reader struct {
 	// Admit, if not nil, is given each pointer that the vault serves, and returns the one to go by.
 	Admit func(served *Pointer) (*Pointer, error)
 
-	last   *source.Document // the pointer as it was last read. Only a Reader from Follow has one
-	byName bool             // it seeks a release by its name, which never stands for other content, so a pointer of any age will do
+	last, lastList *source.Document // the pointer and the list, as they were last read. Only a Reader from Follow has them
+	byName         bool             // it seeks a release by its name, which never stands for other content, so a pointer of any age will do
 }
 
 // Pointer returns the pointer, from past any cache. Its error is ErrNoRepository if there is none.
@@ -69,7 +69,22 @@ func (r Reader) readPointer(ctx context.Context) ([]byte, error) {
 	if r.last == nil {
 		return r.whole(ctx, PointerName, maxPointerBytes)
 	}
-	text, err := r.last.Fetch(ctx, maxPointerBytes)
+	return readAll(r.last.Fetch(ctx, maxPointerBytes))
+}
+
+func (r Reader) readList(ctx context.Context, key Key) ([]byte, error) {
+	limit := min(key.Size(), maxListBytes)
+	if r.lastList == nil {
+		return r.whole(ctx, string(key), limit)
+	}
+	b, err := readAll(r.lastList.FetchObject(ctx, string(key), limit))
+	if err == nil && key.Verify(b) != nil {
+		r.lastList.Drop()
+	}
+	return b, err
+}
+
+func readAll(text io.ReadCloser, err error) ([]byte, error) {
 	if errors.Is(err, source.ErrChanged) { // as in whole
 		return nil, errReplaced
 	} else if errors.Is(err, source.ErrTooLong) {
@@ -88,15 +103,15 @@ func (r Reader) Doubt() {
 	}
 }
 
-// Document returns the pointer's file, for those who count its reads. It is nil unless the Reader is from Follow.
-func (r Reader) Document() *source.Document { return r.last }
+// Documents returns the pointer's file and the list's, for those who count their reads. They are nil unless the Reader is from Follow.
+func (r Reader) Documents() (pointer, list *source.Document) { return r.last, r.lastList }
 
 // List reads the list of releases that a pointer leads to.
 func (r Reader) List(ctx context.Context, p *Pointer) (*List, error) {
 	if p.List == "" {
 		return new(List), nil
 	}
-	b, err := r.whole(ctx, string(p.List), min(p.List.Size(), maxListBytes))
+	b, err := r.readList(ctx, p.List)
 	if source.Absent(err) || source.Forbidden(err) { // a bucket that cannot be listed denies what it lacks
 		if now, again := r.Pointer(ctx); again != nil {
 			return nil, again
@@ -161,7 +176,8 @@ func (r Reader) Source(release Release) source.Source {
 // Follow is Source for the release with a name, which is looked up when its seal is first asked for.
 // For Current it checks the pointer each time, so that a move shows as a new seal.
 func (r Reader) Follow(name string) source.Source {
-	r.byName, r.last = name != Current, source.DocumentIn(r.Vault, PointerName, pointerLife)
+	r.byName = name != Current
+	r.last, r.lastList = source.DocumentIn(r.Vault, PointerName, pointerLife), source.DocumentIn(r.Vault, "the list of releases", 0)
 	return &releaseSource{Reader: r, name: name}
 }
 

@@ -1,22 +1,44 @@
 package resolve
 
 import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"math"
+	"os"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/repo"
 	"mete/internal/source"
+	"mete/internal/state"
 )
 
-// This file accounts for the vault's documents, which each node reads whole before a job: a repository's pointer, and a list of checksums.
+// This file accounts for the vault's documents, which each node reads whole before a job: a repository's pointer and list, and a list of checksums.
+//
+// The download of new bytes counts towards the job that a look then finds. To download the same bytes again is a check, which only an
+// unfinished job counts. The last download is kept in the state folder, so a restart pays nothing for a version that proves it unchanged.
 
-// documents returns those that lie in the vault, and have been opened.
-func (m *Manifests) documents() (billed []*source.Document) {
+// documentPart begins the names under which they are kept.
+const documentPart = "document-"
+
+// documents returns those that the vault serves, by the names under which they are kept.
+func (m *Manifests) documents(ctx context.Context) map[state.Name]*source.Document {
+	billed := map[state.Name]*source.Document{}
 	if m == nil {
 		return nil
+	} else if r, _, ok := repo.Of(m.Release); ok {
+		if pointer, list := r.Documents(); pointer != nil {
+			billed[documentPart+"pointer"], billed[documentPart+"releases"] = pointer, list
+		}
 	}
-	if r, _, ok := repo.Of(m.Release); ok && r.Document() != nil {
-		billed = append(billed, r.Document())
-	}
-	if list, ok := m.opened.Load(wholeURL(m.Checksums)); ok && m.inVault(m.Checksums) {
-		billed = append(billed, list.(*source.Document))
+	if m.inVault(m.Checksums) {
+		if list, err := m.document(ctx, m.Checksums); err == nil { // the look reports any error
+			billed[documentPart+"checksums"] = list
+		}
 	}
 	return billed
 }
@@ -27,9 +49,144 @@ func (m *Manifests) inVault(location string) bool {
 }
 
 // Upkeep returns what each of the vault's documents costs, as the last look found them.
-func (t Terms) Upkeep() (all []source.Upkeep) {
-	for _, d := range t.Manifests.documents() {
-		all = append(all, d.Upkeep())
+func (t Terms) Upkeep(ctx context.Context) (all []source.Upkeep) {
+	for _, d := range t.Manifests.documents(ctx) {
+		if !d.IsEmpty() {
+			all = append(all, d.Upkeep())
+		}
 	}
 	return all
+}
+
+// A documentHead comes before the text, in the file that keeps a document.
+type documentHead struct {
+	Place    string
+	Download source.Download
+	Counted  bool // some job has the download in its count
+}
+
+// readKept calls use with the head and the text of a kept document, if there is one.
+func readKept(out string, name state.Name, use func(documentHead, io.Reader)) {
+	s, err := state.FolderOf(disk.OS, out)
+	if err != nil {
+		return
+	}
+	f, err := s.FS.OpenFile(s.Path(name), os.O_RDONLY)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	in := bufio.NewReader(io.NewSectionReader(f, 0, math.MaxInt64)) // from which gob takes no byte too many
+	if head := (documentHead{}); gob.NewDecoder(in).Decode(&head) == nil {
+		use(head, in)
+	}
+}
+
+// writeKept syncs nothing, since a text that does not fit its head is only read again.
+func writeKept(out string, name state.Name, head documentHead, text io.ReadCloser) error {
+	defer text.Close()
+	var start bytes.Buffer
+	s, err := state.FolderOf(disk.OS, out)
+	if err = errors.Join(err, gob.NewEncoder(&start).Encode(head)); err != nil {
+		return err
+	}
+	f, err := disk.Create(s.FS, s.Path(name))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(f, 0), io.MultiReader(&start, text))
+	if err = errors.Join(err, f.Close()); err != nil {
+		_ = s.FS.Remove(s.Path(name)) // the job may need the room
+	}
+	return err
+}
+
+// Recall gives the vault's documents what an earlier run has kept of them beside an output.
+func (t Terms) Recall(ctx context.Context, out string) {
+	for name, d := range t.Manifests.documents(ctx) {
+		if d.IsEmpty() {
+			readKept(out, name, func(head documentHead, text io.Reader) {
+				if head.Place == d.Place() {
+					d.Recall(head.Download, text)
+				}
+			})
+		}
+	}
+}
+
+// A documentBill counts the documents of one look.
+type documentBill struct {
+	sealReader
+	documents map[state.Name]*source.Document
+	// These are the chunks of new bytes and of repeats, and the account that has them.
+	first, again int
+	account      dataset.Hash
+}
+
+// billDocuments returns the bill, and the context under which the look is to read them.
+func (s sealReader) billDocuments(ctx context.Context) (context.Context, *documentBill) {
+	s.terms.Recall(ctx, s.out)
+	b := &documentBill{sealReader: s, documents: s.terms.Manifests.documents(ctx)}
+	if most := s.terms.MaxReads; most > 0 {
+		ctx = source.WithBudget(ctx, source.Budget{Most: most * int64(s.chunkSize), Spent: func(size int64) bool {
+			spent, underWay := (&payment{sealReader: s}).unfinished()
+			return underWay && spent+int64(b.chunks(size)) > most
+		}})
+	}
+	return ctx, b
+}
+
+func (b *documentBill) chunks(size int64) int {
+	return int((size + int64(b.chunkSize) - 1) / int64(b.chunkSize))
+}
+
+// putDown counts what has been downloaded so far, for the data that the look has found. The account is zero if it has found none.
+// The reads have been made, so the ceiling cannot refuse them, and the job reports a disk that fails.
+func (b *documentBill) putDown(account dataset.Hash, listed dataset.List) {
+	first, again, counts := 0, 0, account != dataset.Hash{}
+	var keep []func()
+	for name, d := range b.documents {
+		last, text, times := d.Tally()
+		if text == nil {
+			continue
+		}
+		var kept documentHead
+		readKept(b.out, name, func(head documentHead, _ io.Reader) { kept = head })
+		counted := kept.Counted && kept.Download.Sum == last.Sum
+		if counted {
+			again += int(times) * b.chunks(last.Size)
+		} else if counts && (times > 0 || kept.Download.Sum == last.Sum) {
+			first += int(max(times, 1)) * b.chunks(last.Size)
+			b.noteBytes(max(times, 1) * last.Size)
+		}
+		if head := (documentHead{d.Place(), last, counted || counts}); !head.equal(kept) {
+			keep = append(keep, func() { _ = writeKept(b.out, name, head, text()) }) // or else the next run pays again
+		}
+	}
+	if b.first, b.again = b.first+first, b.again+again; counts {
+		if account != b.account { // the pending reads are those of one account
+			first, again, b.account = b.first, b.again, account
+		}
+		b.pending, b.listed = pendingOf(b.out).forData(account), listed
+		if first > 0 {
+			_ = b.pending.charge(first)
+		}
+		if again > 0 {
+			_ = (&payment{sealReader: b.sealReader, part: documentPart, check: true}).charge(again)
+		}
+	}
+	for _, write := range keep { // only now, so that a kill cannot leave a download that nothing has counted
+		write()
+	}
+}
+
+func (b *documentBill) noteBytes(bytes int64) {
+	if m := b.terms.Meter; m != nil {
+		m.Bytes.Add(bytes)
+	}
+}
+
+func (h documentHead) equal(o documentHead) bool {
+	return h.Place == o.Place && h.Counted == o.Counted && h.Download.Sum == o.Download.Sum && h.Download.Edition.Tag == o.Download.Edition.Tag &&
+		h.Download.Edition.Proves == o.Download.Edition.Proves && h.Download.Edition.Written.Equal(o.Download.Edition.Written)
 }

@@ -74,7 +74,7 @@ type payment struct {
 
 // billed reports whether the part lies in the vault.
 func (p *payment) billed() bool {
-	return p.terms.Manifests.sealIsBilled() || strings.HasPrefix(p.part, markerPart)
+	return p.terms.Manifests.sealIsBilled() || strings.HasPrefix(p.part, markerPart) || p.part == documentPart
 }
 
 // charge counts a read, durably, before it is made.

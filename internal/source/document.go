@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -27,12 +28,12 @@ type Document struct {
 
 // A fetched is the outcome of one download.
 type fetched struct {
+	Download
 	text      spool.Text
-	size      int64
-	edition   backend.Edition
-	stamp     dataset.Hash // of the file's size, ETag and time, just before. It is zero if no poll came first
-	firstSeen time.Time    // with that edition and stamp
-	began     time.Time    // zero once it has been forgotten
+	untold    *atomic.Int64 // the downloads of these bytes that Tally has yet to report
+	stamp     dataset.Hash  // of the file's size, ETag and time, just before. It is zero if no poll came first
+	firstSeen time.Time     // with that edition and stamp
+	began     time.Time     // zero once it has been forgotten
 }
 
 const (
@@ -71,27 +72,6 @@ func (d *Document) Forget() {
 	}
 }
 
-// Upkeep is what it costs to follow a Document.
-type Upkeep struct {
-	Bytes int64
-	// Again is the longest time between two downloads of the same bytes. It is 0 if the version proves them unchanged, and so they are downloaded once.
-	Again time.Duration
-}
-
-// Upkeep goes by the last download, and is zero if there has been none.
-func (d *Document) Upkeep() Upkeep {
-	switch last := d.last.Load(); {
-	case last == nil:
-		return Upkeep{}
-	case last.edition.Proves:
-		return Upkeep{Bytes: last.size}
-	case !last.edition.Same(last.edition): // the server gives no version, so every check is a download
-		return Upkeep{last.size, time.Nanosecond}
-	default:
-		return Upkeep{last.size, d.life}
-	}
-}
-
 // settled reports whether an unchanged time and size may stand for a download's bytes.
 func (d *Document) settled(f *fetched) bool {
 	return f.began.Sub(f.firstSeen) >= stampSettles && time.Since(f.began) < d.life
@@ -103,6 +83,8 @@ func (d *Document) Open(ctx context.Context, limit int64) (io.ReadCloser, error)
 	stamp, _ := d.source.Peek(ctx, Page{Kind: MarkerPage, Name: d.name}) // zero if HEAD fails, and then GET decides
 	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != backend.Unversioned && d.settled(last) {
 		return last.text.Open(), nil
+	} else if err := d.checkSize(ctx); err != nil {
+		return nil, err
 	}
 	return d.fetch(ctx, limit, stamp, Insist)
 }
@@ -112,31 +94,72 @@ func (d *Document) Fetch(ctx context.Context, limit int64) (io.ReadCloser, error
 	return d.fetch(ctx, limit, dataset.Hash{}, func(_ context.Context, request func() (*Answer, error)) (*Answer, error) { return request() })
 }
 
+// FetchObject is Fetch for a file of the tree that is never rewritten, and that takes the place of the document's own.
+// The caller checks the bytes, and calls Drop if they are wrong.
+func (d *Document) FetchObject(ctx context.Context, name string, limit int64) (io.ReadCloser, error) {
+	last, now := d.last.Load(), fetched{Download: Download{Edition: backend.Edition{Object: name, Tag: name, Proves: true}}}
+	if last != nil && last.Edition == now.Edition {
+		return last.text.Open(), nil
+	}
+	body, err := d.source.Open(ctx, dataset.File{Name: name}, 0, backend.WholeFile)
+	if err == nil {
+		err = d.download(&now, body, limit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.last.Store(&now)
+	return now.text.Open(), nil
+}
+
+// Drop discards the last download.
+func (d *Document) Drop() { d.last.Store(nil) }
+
 func (d *Document) fetch(ctx context.Context, limit int64, stamp dataset.Hash, send func(context.Context, func() (*Answer, error)) (*Answer, error)) (io.ReadCloser, error) {
-	last, now := d.last.Load(), fetched{text: spool.NewText(), stamp: stamp, began: time.Now()}
-	if last != nil && (last.edition.Proves || last.stamp == stamp && d.settled(last)) {
-		ctx = backend.Unless(ctx, last.edition)
+	last, now := d.last.Load(), fetched{stamp: stamp, began: time.Now()}
+	budget, _ := ctx.Value(budgetKey{}).(Budget)
+	if last != nil && (last.Edition.Proves || last.stamp == stamp && d.settled(last) || budget.Spent != nil && budget.Spent(last.Size)) {
+		ctx = backend.Unless(ctx, last.Edition)
 	}
 	body, err := send(ctx, func() (*Answer, error) { return d.source.Open(ctx, dataset.File{Name: d.name}, 0, backend.WholeFile) })
 	switch {
-	case errors.Is(err, backend.ErrUnchanged) && !last.edition.Proves:
+	case errors.Is(err, backend.ErrUnchanged) && !last.Edition.Proves:
 		return last.text.Open(), nil
 	case errors.Is(err, backend.ErrUnchanged):
-		now.text, now.size, now.edition = last.text, last.size, last.edition
+		now.text, now.Download, now.untold = last.text, last.Download, last.untold
 	case err != nil:
 		return nil, err
 	default:
-		defer body.Close()
-		if now.size, err = io.Copy(now.text, io.LimitReader(body, limit+1)); err != nil {
-			return nil, fmt.Errorf("%s: the answer was cut off: %w", d.url, err)
-		} else if now.size > limit {
-			return nil, fmt.Errorf("%w: %s has over %d bytes; %w", ErrUnsupported, d.url, limit, ErrTooLong)
+		now.Edition = body.Edition
+		if err := d.download(&now, body, limit); err != nil {
+			return nil, err
 		}
-		now.edition = body.Edition
 	}
-	if now.firstSeen = time.Now(); last != nil && last.stamp == stamp && (last.edition == now.edition || last.edition.Same(now.edition)) {
+	if now.firstSeen = time.Now(); last != nil && last.stamp == stamp && (last.Edition == now.Edition || last.Edition.Same(now.Edition)) && !last.firstSeen.IsZero() {
 		now.firstSeen = last.firstSeen
 	}
 	d.last.Store(&now)
 	return now.text.Open(), nil
+}
+
+// download reads an answer into f, counts it, and closes it.
+func (d *Document) download(f *fetched, body io.ReadCloser, limit int64) error {
+	defer body.Close()
+	if err := f.fill(io.LimitReader(body, limit+1)); err != nil {
+		return fmt.Errorf("%s: the answer was cut off: %w", d.url, err)
+	} else if f.Size > limit {
+		return fmt.Errorf("%w: %s has over %d bytes; %w", ErrUnsupported, d.url, limit, ErrTooLong)
+	} else if last := d.last.Load(); last != nil && last.Sum == f.Sum {
+		f.untold = last.untold
+	}
+	f.untold.Add(1)
+	return nil
+}
+
+func (f *fetched) fill(text io.Reader) (err error) {
+	h := sha256.New()
+	f.text, f.untold = spool.NewText(), new(atomic.Int64)
+	f.Size, err = io.Copy(io.MultiWriter(f.text, h), text)
+	f.Sum = dataset.Hash(h.Sum(nil))
+	return err
 }

@@ -86,7 +86,7 @@ func TestAgentsBuyEachListOfFilesOnce(t *testing.T) {
 		r.restart(last, func() { r.point("A") })
 		move("A", nodes...)
 		r.expectSealBill("for a rollback", 0)
-		if lines := r.keeper(nodes[0]).history(); *lines[len(lines)-1].Reads != 0 {
+		if lines := r.keeper(nodes[0]).history(); *lines[len(lines)-1].Reads != 1 { // the pointer
 			r.Errorf("the history says that the rollback read %d chunks", *lines[len(lines)-1].Reads)
 		}
 

@@ -1,0 +1,92 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// This file lets the caller of a Document count its downloads, bound them, and keep the last one across restarts.
+
+// A Download describes the bytes that a Document holds.
+type Download struct {
+	Edition backend.Edition
+	Size    int64
+	Sum     dataset.Hash // SHA-256
+}
+
+// Place names the document's file, without credentials.
+func (d *Document) Place() string { return d.source.Traits().Address + " " + d.url }
+
+// Tally returns the last download, and how often those bytes have been downloaded since the last call. text is nil if there has been none.
+func (d *Document) Tally() (last Download, text func() io.ReadCloser, times int64) {
+	f := d.last.Load()
+	if f == nil {
+		return last, nil, 0
+	}
+	return f.Download, f.text.Open, f.untold.Swap(0)
+}
+
+// IsEmpty reports whether the document holds no download.
+func (d *Document) IsEmpty() bool { return d.last.Load() == nil }
+
+// Recall gives an empty document the download of an earlier run, unless its text is damaged. That is then as after Forget.
+func (d *Document) Recall(was Download, text io.Reader) {
+	f := fetched{Download: Download{Edition: was.Edition}}
+	if err := f.fill(io.LimitReader(text, was.Size)); err == nil && f.Sum == was.Sum {
+		d.last.CompareAndSwap(nil, &f)
+	}
+}
+
+// A Budget bounds the downloads of documents.
+type Budget struct {
+	// Most is the size of the largest that Open may download, or 0 for any.
+	Most int64
+	// Spent, if not nil, reports whether so many bytes cannot be paid for a second time. An unchanged time and size then stand for them.
+	Spent func(bytes int64) bool
+}
+
+type budgetKey struct{}
+
+// WithBudget holds the documents that are read under ctx to a budget.
+func WithBudget(ctx context.Context, b Budget) context.Context {
+	return context.WithValue(ctx, budgetKey{}, b)
+}
+
+// checkSize refuses a document that is over the budget, before any of it is billed. If the server does not say, GET decides.
+func (d *Document) checkSize(ctx context.Context) error {
+	budget, _ := ctx.Value(budgetKey{}).(Budget)
+	if budget.Most == 0 {
+		return nil
+	}
+	f, _ := FollowUp(ctx, func() (dataset.File, error) { return d.source.Stat(ctx, d.name) }) // the size may come with an error about the version
+	if last := d.last.Load(); f.Size > budget.Most && (last == nil || last.Size != f.Size) {
+		return fmt.Errorf("%s has %d bytes, which would take this peer past its limit on reads; %w", d.url, f.Size, ErrCeiling)
+	}
+	return nil
+}
+
+// Upkeep is what it costs to follow a Document.
+type Upkeep struct {
+	Bytes int64
+	// Again is the longest time between two downloads of the same bytes. It is 0 if the version proves them unchanged, and so they are downloaded once.
+	Again time.Duration
+}
+
+// Upkeep goes by the last download, and is zero if there has been none.
+func (d *Document) Upkeep() Upkeep {
+	switch last := d.last.Load(); {
+	case last == nil:
+		return Upkeep{}
+	case last.Edition.Proves:
+		return Upkeep{Bytes: last.Size}
+	case !last.Edition.Same(last.Edition): // the server gives no version, so every check is a download
+		return Upkeep{last.Size, time.Nanosecond}
+	default:
+		return Upkeep{last.Size, d.life}
+	}
+}
