@@ -21,6 +21,8 @@ const (
 	// Each meeting point that stays silent lengthens the wait for the next by a half, and mostSilent of them end the round of the circles.
 	nearSilence, farSilence = 600 * time.Millisecond, 1500 * time.Millisecond
 	mostSilent              = 5
+	// startsWithin is how long a node goes on calling meeting points whose ports are all closed.
+	startsWithin = 3 * time.Second
 
 	// Beside that round, a node polls so many others at a time, at gaps that double from the first to the longest.
 	polled, firstPoll, longestPoll = 2, 250 * time.Millisecond, 2 * time.Second
@@ -167,13 +169,16 @@ func (s *search) patience() time.Duration {
 // round goes through the circles, and waits for each node that it is referred to.
 func (s *search) round(ctx context.Context) (alone bool) {
 	circles := s.circles(ctx, s.section)
-	for again := true; again && ctx.Err() == nil; {
+	for began, gap := time.Now(), firstPoll/2; ; gap = min(2*gap, longestPoll/2) {
 		silent := s.silent
 		for _, c := range circles {
 			s.askCircle(ctx, c)
 		}
-		// The few meeting points of a large fleet may be silent only because all are calling them.
-		again = !s.answered && s.silent > silent && s.nodes() >= smallIs
+		// Unless each node is a meeting point, the few that are may be starting too, or be silent only because all are calling them.
+		few := s.Identity.Self == fleet.NoMember || s.nodes() >= smallIs
+		if s.answered || !few || s.silent == silent && time.Since(began) > startsWithin || backoff.Sleep(ctx, gap) != nil {
+			break
+		}
 	}
 	// A follower whose meeting points have all gone may still know other nodes, which have no order. Its patience then keeps them from all buying at once.
 	return (s.answered || !s.pollAll(ctx, s.known())) && !s.offered.Load() && !s.receiver.active()

@@ -209,13 +209,17 @@ func TestTheOneNodeToJoinIsNoObstacle(t *testing.T) {
 			s.nodes = s.nodes[2:3]
 			s.nodes[0].host.HearOf([]string{"n1:7000"})
 			s.net.Refuse("n0", "n1")
-		}, time.Second / 2, 1},
+		}, startsWithin + 2*time.Second, 1},
+		"if it starts last": {func(s *site) {
+			s.nodes = s.nodes[1:]
+			s.net.Refuse("n0")
+			time.AfterFunc(time.Second, s.net.Heal)
+		}, purchase, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			faketime.Test(t, func(t *testing.T) {
 				s := newSite(t)
 				s.join(6, "n0:7000")
-				s.nodes[0].place.Load().Roster.Seats = smallIs
 				c.fault(s)
 				s.expect(s.get(10*time.Millisecond, s.nodes...), c.limit, c.copies)
 			})
