@@ -54,14 +54,15 @@ func (s sealReader) changes(ctx context.Context, f dataset.File, h seal.History,
 var errBorrowed = errors.New("a peer has the listing")
 
 // nextListing makes a seal's listing of the one that was last used, and keeps it. It returns nil if it cannot.
-func (s sealReader) nextListing(ctx context.Context, f dataset.File, t *seal.Trailer, listing sections.Section) ([]byte, error) {
+// weighed says that the listing is known to pass seal.Trailer.Bears.
+func (s sealReader) nextListing(ctx context.Context, f dataset.File, t *seal.Trailer, listing sections.Section) (b []byte, weighed bool, err error) {
 	last := s.lastListing()
 	if last == nil {
-		return nil, nil
+		return nil, false, nil
 	}
 	h := t.History()
 	var borrowed []byte
-	b, err := t.NextListing(last, f.Size, s.chunkSize, func(n int) ([]byte, error) {
+	b, err = t.NextListing(last, f.Size, s.chunkSize, func(n int) ([]byte, error) {
 		return s.changes(ctx, f, h, n, func() error {
 			// A node that is further behind than the others needs changes that they never had, but they have the listing.
 			if n == 1 && h.Vouched(n) {
@@ -75,11 +76,11 @@ func (s sealReader) nextListing(ctx context.Context, f dataset.File, t *seal.Tra
 		})
 	})
 	if borrowed != nil {
-		return borrowed, nil
+		return borrowed, false, nil
 	} else if b != nil {
 		s.shelf().Put(listing.ID, b)
 	}
-	return b, err
+	return b, b != nil && !slices.Equal(b, last), err
 }
 
 // A Change is how a sealed job's release differs from an earlier one. All of it is only hints.

@@ -53,14 +53,18 @@ func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error)
 }
 
 // listing returns the bytes for seal.Trailer.Release. They are nil if the seal is damaged.
-func (s sealReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) ([]byte, error) {
-	section := s.section(t.ListingRange(), func(b []byte) bool { return t.IsListing(b) && t.Bears(b, f.Size) })
-	if b := s.kept(listingPart, section.ID, t.IsListing); b != nil {
-		return b, nil
-	} else if b, err := s.nextListing(ctx, f, t, section); b != nil || err != nil {
-		return b, err
+func (s sealReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) (b []byte, err error) {
+	section, weighed := s.section(t.ListingRange(), t.IsListing), false
+	if b = s.kept(listingPart, section.ID, t.IsListing); b == nil {
+		b, weighed, err = s.nextListing(ctx, f, t, section)
 	}
-	return s.fetch(ctx, listingPart, f, section, s.exchange(f), nil)
+	if b == nil && err == nil {
+		b, err = s.fetch(ctx, listingPart, f, section, s.exchange(f), nil)
+	}
+	if err != nil || !weighed && !t.Bears(b, f.Size) { // last, as that takes a pass for which other nodes need not wait
+		return nil, err
+	}
+	return b, nil
 }
 
 // marker returns the bytes of the nth file that was written after the seal. Only a second read can vouch for them.

@@ -28,14 +28,6 @@ type Read func(ctx context.Context, off int64, buf []byte, progress func(n int))
 
 // Buy reads what earlier calls have not read of a section. If the result is not sound it reads all once more, in case a bit flipped on the way.
 func (s Shelf) Buy(ctx context.Context, section Section, read Read) (*Body, error) {
-	b, err := s.buy(ctx, section, read)
-	if err == nil && section.Sound != nil {
-		s.sync(b)
-	}
-	return b, err
-}
-
-func (s Shelf) buy(ctx context.Context, section Section, read Read) (*Body, error) {
 	for range 2 {
 		b := s.create(Name(section.ID)+boughtSuffix, 0)
 		b.size = section.Size

@@ -67,19 +67,12 @@ func (x *Exchange) Get(ctx context.Context, shelf Shelf, section Section, read R
 				return nil, err
 			}
 		}
-		return shelf.buy(ctx, section, read)
+		return shelf.Buy(ctx, section, read)
 	}
-	var b *Body
-	var err error
-	if s := x.begin(section); s == nil {
-		b, err = buy(ctx)
-	} else {
-		b, err = s.run(ctx, s.round, buy)
+	if s := x.begin(section); s != nil {
+		return s.run(ctx, s.round, buy)
 	}
-	if err == nil {
-		shelf.sync(b)
-	}
-	return b, err
+	return buy(ctx)
 }
 
 // Borrow returns a section that one of this node's meeting points has now, or nil. It waits for nobody, and buys nothing. x may be nil.
@@ -89,9 +82,6 @@ func (x *Exchange) Borrow(ctx context.Context, section Section) *Body {
 		return nil
 	}
 	b, _ := s.run(ctx, s.pollCircles, func(context.Context) (*Body, error) { return nil, errors.ErrUnsupported })
-	if b != nil {
-		x.shelf.sync(b)
-	}
 	return b
 }
 

@@ -92,19 +92,20 @@ func (s Shelf) Put(id dataset.Hash, content []byte) {
 	b.size = int64(len(content))
 	b.write(content, 0)
 	s.keep(id, b)
-	s.sync(b)
 }
 
-// keep gives a complete and sound body the section's name.
+// keep gives a complete and sound body the section's name. It becomes durable in the background, since neither this node's job nor the nodes that wait for it need that.
 func (s Shelf) keep(id dataset.Hash, b *Body) {
-	if b.onDisk() && b.file.Truncate(b.size) == nil && s.folder.FS.Rename(b.path, s.folder.Path(Name(id))) == nil {
-		b.discard = nil
+	if !b.onDisk() || b.file.Truncate(b.size) != nil || s.folder.FS.Rename(b.path, s.folder.Path(Name(id))) != nil {
+		return
 	}
-}
-
-// sync follows keep. It comes after waiting nodes have been served, since they need not wait for this node's disk.
-func (s Shelf) sync(b *Body) {
-	if b.onDisk() && b.file.Sync() == nil {
-		_ = s.folder.FS.SyncDir(s.folder.Dir) // a section that is lost is fetched again
+	b.discard = nil
+	if kept := s.Peek(id); kept != nil {
+		go func() {
+			defer kept.Close()
+			if kept.file.Sync() == nil {
+				_ = s.folder.FS.SyncDir(s.folder.Dir) // a section that is lost is fetched again
+			}
+		}()
 	}
 }
