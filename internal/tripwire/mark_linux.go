@@ -63,8 +63,11 @@ func unmark(m Mark) {
 }
 
 // mostWatches returns how many watches all of this user's programs may have together.
-func mostWatches() int64 {
-	text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
+func mostWatches() int64 { return userLimit("max_user_watches") }
+
+// userLimit returns one of inotify's limits, or 0 if that cannot be read.
+func userLimit(name string) int64 {
+	text, _ := os.ReadFile("/proc/sys/fs/inotify/" + name)
 	most, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 	return most
 }
