@@ -15,8 +15,8 @@ import (
 // keep for a minute. Before the process makes one connection too many, the clients that have been quiet for longest close theirs.
 // No dial ever waits, so a vault that hangs holds up no other.
 
-// connectionsAllowed is room for one client's idle connections, for the requests that are out, and for those that confirm them.
-func connectionsAllowed(share *backend.Share) int { return backend.MaxConcurrency + 2*share.Taken() }
+// connectionsAllowed is room for the requests that are out, and for as many more as one client needs: idle, or to confirm its reads.
+func connectionsAllowed(share *backend.Share) int { return backend.MaxConcurrency + share.Taken() }
 
 // A client counts the connections of one repeatGuard.
 type client struct {
