@@ -168,7 +168,7 @@ func (n night) withChange(plain [streams][]byte) (*Trailer, []byte) {
 		zipped := deflate(stream, flate.BestSpeed)
 		b, c.Sizes[i] = append(b, zipped...), uint32(len(zipped))
 	}
-	c.XXH3 = uint32(xxh3.Hash(b))
+	c.XXH3, c.SHA256 = uint32(xxh3.Hash(b)), hashChange(b)
 	t.index.History = History{Changes: []Change{c}, Head: b}
 	return &t, b
 }
