@@ -9,7 +9,7 @@
 #   WORK    where the source and the copies go (default /dev/shm). A million files need 40 GB.
 #   OUT     where the copies go instead
 #   MEDIAN  the median size in bytes (default 1000, for a mean of 4,600)
-#   VAULT   how mete gets the tree: "web" (the default), "sealed" (with --seal), or "folder" (no server)
+#   VAULT   how mete gets the tree: "web" (the default), "sealed" (with --seal), "release" (a repository), or "folder" (no server)
 #   TOOLS   default "mete rsync"; "agent" keeps mete agent running through the nights, and times each until all have switched
 #   NIGHTS  default "first same changed"; on the last, 1% of the files have changed
 #   PEERS   default 3
@@ -71,6 +71,7 @@ for i in $(seq "$peers"); do echo "$i 127.0.0.1:$((port + 1 + i)) here"; done | 
 case ${VAULT:=web} in
 web) vault=("http://127.0.0.1:$port/tree/") ;;
 sealed) vault=("http://127.0.0.1:$port/tree/" --seal tree.seal) ;;
+release) vault=("http://127.0.0.1:$port/repository/" --release current) ;;
 folder) vault=("$work/source/tree/") ;;
 esac
 
@@ -122,6 +123,7 @@ for tool in ${TOOLS:-mete rsync}; do
 			want=$(digest source/tree)
 		fi
 		[[ $tool == rsync || $VAULT != sealed || $night == same ]] || "$mete" seal --from source/tree --out tree.seal &>seal.log || { cat seal.log && false; }
+		[[ $tool == rsync || $VAULT != release || $night == same ]] || "$mete" publish source/tree "$work/source/repository" --as "$tool-$night" --peers "$peers" &>seal.log || { cat seal.log && false; }
 		began=$EPOCHREALTIME served=$(server_ticks) copies=()
 		for i in $(seq "$peers"); do
 			copy "$tool" "$i" &

@@ -5,9 +5,9 @@ package dataset
 
 func (l *Layout) numberBilled() {
 	if l.firstBilled = l.firstChunk; l.pieceSize%l.ChunkSize != 0 {
-		l.firstBilled = make([]int64, len(l.Files)+1)
-		for i := range l.Files {
-			l.firstBilled[i+1] = l.firstBilled[i] + ceilDiv(l.Files[i].Size, int64(l.ChunkSize))
+		l.firstBilled = make([]int64, l.Files.Len()+1)
+		for i := range l.Files.Len() {
+			l.firstBilled[i+1] = l.firstBilled[i] + ceilDiv(l.Files.Size(i), int64(l.ChunkSize))
 		}
 	}
 }
@@ -44,7 +44,7 @@ func (l *Layout) billed(piece int, have func(piece int) bool) (first, end int64)
 	if at.Offset%size != 0 && !have(piece-1) {
 		first++
 	}
-	if to%size != 0 && to < l.Files[at.File].Size && !have(piece+1) {
+	if to%size != 0 && to < l.Files.Size(at.File) && !have(piece+1) {
 		end--
 	}
 	return first, end

@@ -17,7 +17,7 @@ import (
 )
 
 // A tree may have millions of files, and a process has several lists of them at once: tonight's listing, and the records
-// of earlier jobs. Those are mostly alike, so this file lets them share their memory. See journal/many-files-memory.md.
+// of earlier jobs. This file lets equal lists be one, and keeps a listing small until it is packed. See journal/many-files-memory.md.
 
 // Fields shows a spool.Coder all of a file. Job records are stored in this form.
 func (f *File) Fields(c *spool.Coder) {
@@ -43,15 +43,16 @@ func (f *File) Fields(c *spool.Coder) {
 }
 
 // Fingerprint hashes all that a list says of its files, apart from what EqualButTime ignores.
-func Fingerprint(files []File) Hash {
+func Fingerprint[L Listed](files L) Hash {
 	h := sha256.New()
-	writeFields(h, files, (*File).dropTimes)
+	writeFields(h, ListOf(files), (*File).dropTimes)
 	return Hash(h.Sum(nil))
 }
 
 // QuickSum hashes all that a list says of its files. It shows damage, but not forgery.
 // A shared list is hashed only once.
-func QuickSum(files []File) xxh3.Uint128 {
+func QuickSum[L Listed](listed L) xxh3.Uint128 {
+	files := ListOf(listed)
 	shared.Lock()
 	s := sumOf(files)
 	shared.Unlock()
@@ -64,8 +65,8 @@ func QuickSum(files []File) xxh3.Uint128 {
 }
 
 // writeFields gives a hash each file's Fields, as adjust leaves a copy of them.
-func writeFields(hash io.Writer, files []File, adjust func(*File)) {
-	WriteInBatches(hash, files, func(to []byte, batch []File) []byte {
+func writeFields(hash io.Writer, files List, adjust func(*File)) {
+	files.writeInBatches(hash, func(to []byte, batch []File) []byte {
 		c, f := spool.Appending(to), new(File)
 		for _, *f = range batch {
 			adjust(f)
@@ -87,9 +88,9 @@ type listSum struct {
 }
 
 // sumOf returns the sum of a shared list, or else a new one. The caller holds the lock of shared.
-func sumOf(files []File) *listSum {
+func sumOf(files List) *listSum {
 	for _, list := range shared.lists {
-		if l := list.layout.Value(); l != nil && sameList(l.Files, files) {
+		if l := list.layout.Value(); l != nil && l.Files.is(files) {
 			return list.sum
 		}
 	}
@@ -101,12 +102,9 @@ var shared struct {
 	lists []sharedList // the newest first
 }
 
-// leastShared is the length below which sharing would save less than a megabyte.
-const leastShared = 4096
-
-// Share offers the memory of a layout's files to later Collectors, for as long as the layout is in use. Nobody may change them afterwards.
+// Share offers a layout's files to whoever would read the same from a record while the layout is in use.
 func Share(l *Layout) {
-	if len(l.Files) < leastShared {
+	if l.Files.Len() < shortList {
 		return
 	}
 	shared.Lock()
@@ -117,81 +115,47 @@ func Share(l *Layout) {
 }
 
 // Shared returns the lists that were given to Share and are still in use, the newest first.
-func Shared() (lists [][]File) {
+func Shared() (lists []List) {
 	shared.Lock()
 	defer shared.Unlock()
 	for _, list := range shared.lists {
 		l := list.layout.Value()
-		if l != nil && !slices.ContainsFunc(lists, func(files []File) bool { return sameList(files, l.Files) }) {
+		if l != nil && !slices.ContainsFunc(lists, l.Files.is) {
 			lists = append(lists, l.Files)
 		}
 	}
 	return lists
 }
 
-func sameList(shared, other []File) bool { return len(shared) == len(other) && &shared[0] == &other[0] }
-
-// A Collector builds a list of files in as little memory as it can.
+// A Collector builds a slice of files, for a listing that is yet to be changed, in as little memory as it can.
 type Collector struct {
-	files   []File
-	room    int
-	lenders []lender
-	arena   strings.Builder
+	files []File
+	room  int
+	arena strings.Builder
 
 	lastVersion string
 }
 
-// A lender is a shared list, and the place after the last file that was found in it.
-type lender struct {
-	files []File
-	next  int
-}
-
-// NewCollector returns a Collector of so many files. Its list has room for one more, the seal's table.
-func NewCollector(count int) *Collector {
-	c := &Collector{room: count + 1}
-	if count >= leastShared {
-		for _, files := range Shared() {
-			c.lenders = append(c.lenders, lender{files: files})
-		}
-	}
-	return c
-}
+// NewCollector returns a Collector of so many files.
+func NewCollector(count int) *Collector { return &Collector{room: count} }
 
 // Add appends a file.
 func (c *Collector) Add(f File) {
 	if len(c.files) == cap(c.files) && len(c.files) < c.room {
 		c.files = append(NewList(c.room), c.files...)
 	}
-	c.Compact(&f)
-	c.files = append(c.files, f)
-}
-
-// Compact is Add for a caller that keeps the file elsewhere. It only moves the file's strings.
-func (c *Collector) Compact(f *File) {
 	repeated := f.Version == c.lastVersion // as where a listing has only marked its files for now
 	if repeated {
 		f.Version = ""
 	}
-	if len(c.lenders) > 0 {
-		c.borrowStrings(f) // the rest go into no arena, or an agent would pin a few more of those each night
-	} else {
-		c.packStrings(f)
-	}
-	if repeated {
+	if c.packStrings(&f); repeated {
 		f.Version = c.lastVersion
 	}
-	c.lastVersion = f.Version
+	c.files, c.lastVersion = append(c.files, f), f.Version
 }
 
-// CompactVersion is Compact for a file of a list whose Version alone has been replaced.
-func (c *Collector) CompactVersion(f *File) {
-	if len(c.lenders) > 0 {
-		c.borrowStrings(f)
-	} else {
-		c.pack(&f.Version)
-	}
-}
+// CompactVersion moves the Version of a file that is kept elsewhere into the Collector's memory.
+func (c *Collector) CompactVersion(f *File) { c.pack(&f.Version) }
 
 // LongList is the number of files from which their list takes most of a process's memory.
 const LongList = 200_000
@@ -207,35 +171,6 @@ func NewList(room int) []File {
 
 // Files returns the list.
 func (c *Collector) Files() []File { return c.files }
-
-// borrowStrings replaces f's strings with those of a lender's file of that name, where they are equal.
-func (c *Collector) borrowStrings(f *File) {
-	if strings.HasSuffix(f.Object, f.Name) {
-		f.Name = f.Object[len(f.Object)-len(f.Name):]
-	}
-	for i := range c.lenders {
-		if like := c.lenders[i].find(f.Name); like != nil {
-			theirs := like.texts()
-			for n, text := range f.texts() {
-				if *text == *theirs[n] {
-					*text = *theirs[n]
-				}
-			}
-			return
-		}
-	}
-}
-
-func (l *lender) find(name string) *File {
-	if l.next >= len(l.files) || l.files[l.next].Name != name {
-		var found bool
-		if l.next, found = Search(l.files, name); !found {
-			return nil
-		}
-	}
-	l.next++
-	return &l.files[l.next-1]
-}
 
 func (f *File) texts() [4]*string {
 	return [...]*string{&f.Object, &f.Name, &f.Version, &f.Checksum.packed}

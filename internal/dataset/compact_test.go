@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -14,20 +13,13 @@ import (
 )
 
 func manyFiles(tag string) (files []File) {
-	for i := range leastShared {
+	for i := range shortList {
 		f := File{Name: fmt.Sprintf("%s/%05d", tag, i), Size: int64(i), Version: fmt.Sprint("v\xff", i), ModTime: int64(-i), Mode: 0o644, Dated: i%2 == 0}
 		f.Object = []string{"/top/" + f.Name, "/elsewhere?1", ""}[i%3]
 		f.Checksum = []Checksum{{}, NewChecksum(CRC32, fmt.Sprintf("%08x", i))}[i%2]
 		files = append(files, f)
 	}
 	return append(files, File{Name: tag + "/link", Mode: fs.ModeSymlink, Link: LinkTo("00001")}, File{Name: ".mete.seal", Seal: true})
-}
-
-func collect(c *Collector, files []File) []File {
-	for _, f := range files {
-		c.Add(f)
-	}
-	return c.Files()
 }
 
 // A field that Fields left out would be lost from every listing and record.
@@ -44,36 +36,6 @@ func TestFieldsHasAllOfAFile(t *testing.T) {
 	}
 	if size := unsafe.Sizeof(File{}); size > 104 {
 		t.Errorf("a File has grown to %d bytes, which every list pays for every file", size)
-	}
-}
-
-// It is not parallel, as it expects its list to be the newest.
-func TestListsShareWhatIsEqualAndNothingElse(t *testing.T) {
-	base := collect(NewCollector(len(manyFiles("b"))), manyFiles("b"))
-	layout := &Layout{Files: base}
-	defer runtime.KeepAlive(layout)
-	Share(layout)
-	if same := Shared()[0]; &same[0] != &base[0] || len(same) != len(base) {
-		t.Error("a shared list is not offered")
-	}
-	if own := collect(NewCollector(len(base)), manyFiles("b")); &own[0] == &base[0] {
-		t.Error("a list that may be changed is another's")
-	}
-	for name, change := range map[string]func([]File) []File{
-		"a time":         func(files []File) []File { files[100].ModTime++; return files },
-		"the last entry": func(files []File) []File { files[len(files)-1].Version = "new"; return files },
-		"a version":      func(files []File) []File { files[0].Version = "new"; return files },
-		"one more":       func(files []File) []File { return slices.Insert(files, 1, File{Name: "b/00000a"}) },
-		"one fewer":      func(files []File) []File { return files[:len(files)-1] },
-	} {
-		want := change(manyFiles("b"))
-		got := collect(NewCollector(len(want)), want)
-		if !slices.Equal(got, want) || !slices.Equal(base, manyFiles("b")) {
-			t.Fatalf("%s: one of the lists is wrong", name)
-		}
-		if f, _ := Find(got, base[2000].Name); unsafe.StringData(f.Name) != unsafe.StringData(base[2000].Name) {
-			t.Errorf("%s: the lists do not share their names", name)
-		}
 	}
 }
 

@@ -30,7 +30,7 @@ func (l *Layout) Extents(piece int) iter.Seq[Extent] {
 			return
 		}
 		for file, at := p.File, 0; at < p.Size; file++ {
-			size := int(l.Files[file].Size)
+			size := int(l.Files.Size(file))
 			if size > 0 && !yield(Extent{File: file, Size: size, At: at, FirstChunk: l.firstChunk[file], Chunks: int(l.chunksIn(file, file+1))}) {
 				return
 			}
@@ -134,7 +134,7 @@ func (l *Layout) PieceOfExtent(extent int) int {
 // Describe names the files of a piece, for a message.
 func (l *Layout) Describe(piece int) string {
 	extents := slices.Collect(l.Extents(piece))
-	first, last := l.Files[extents[0].File].Name, l.Files[extents[len(extents)-1].File].Name
+	first, last := l.Files.At(extents[0].File).Name, l.Files.At(extents[len(extents)-1].File).Name
 	if len(extents) == 1 {
 		return cmp.Or(first, "the file")
 	}

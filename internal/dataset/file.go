@@ -84,8 +84,8 @@ func (h *LineHash) Timed(f *File) {
 }
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
-func Tag(files []File) string {
-	h := NewLineHash().Files(files, func(h *LineHash, f *File) {
+func Tag[L Listed](files L) string {
+	h := NewLineHash().Files(ListOf(files), func(h *LineHash, f *File) {
 		if !f.Seal {
 			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link.String()).End()
 			h.Timed(f)

@@ -8,30 +8,27 @@ import (
 
 // An Index finds a dataset's entries by name. It takes no memory if they are in order of name, as those of a Tree are.
 type Index struct {
-	files []File
+	files List
 	order []int32 // the files by name, or nil if that is their own order
 }
 
 // NewIndex returns an Index of every entry but the seal.
-func NewIndex(files []File) Index {
-	if n := len(files); n > 0 && files[n-1].Seal {
-		files = files[:n-1]
+func NewIndex[L Listed](listed L) Index {
+	files := ListOf(listed).WithoutSeal()
+	if files.inOrder() {
+		return Index{files: files}
 	}
-	x := Index{files: files}
-	for i := 1; i < len(files) && x.order == nil; i++ {
-		if files[i-1].Name > files[i].Name {
-			x.order = make([]int32, len(files))
-		}
-	}
+	files = ListOf(files.Slice()) // which is read at random
+	x := Index{files: files, order: make([]int32, files.Len())}
 	for i := range x.order {
 		x.order[i] = int32(i)
 	}
-	slices.SortFunc(x.order, func(a, b int32) int { return strings.Compare(files[a].Name, files[b].Name) })
+	slices.SortFunc(x.order, func(a, b int32) int { return strings.Compare(files.plain[a].Name, files.plain[b].Name) })
 	return x
 }
 
 // Len is the number of entries.
-func (x Index) Len() int { return len(x.files) }
+func (x Index) Len() int { return x.files.Len() }
 
 // Nth returns the number of the file that has this place in order of name.
 func (x Index) Nth(n int) (file int) {
@@ -42,12 +39,19 @@ func (x Index) Nth(n int) (file int) {
 }
 
 // NthName returns the name of that file.
-func (x Index) NthName(n int) string { return x.files[x.Nth(n)].Name }
+func (x Index) NthName(n int) string { return x.files.At(x.Nth(n)).Name }
 
 // atOrAfter returns the file with the lowest name that is not below this one.
 func (x Index) atOrAfter(name string) (file int, ok bool) {
-	n := sort.Search(len(x.files), func(n int) bool { return x.files[x.Nth(n)].Name >= name })
-	if n == len(x.files) {
+	if x.order == nil {
+		file, _ = x.files.search(name)
+		if file == x.files.Len() {
+			return 0, false
+		}
+		return file, true
+	}
+	n := sort.Search(x.files.Len(), func(n int) bool { return x.files.At(x.Nth(n)).Name >= name })
+	if n == x.files.Len() {
 		return 0, false
 	}
 	return x.Nth(n), true
@@ -56,14 +60,14 @@ func (x Index) atOrAfter(name string) (file int, ok bool) {
 // Find returns the number of the entry with this name.
 func (x Index) Find(name string) (file int, ok bool) {
 	file, ok = x.atOrAfter(name)
-	return file, ok && x.files[file].Name == name
+	return file, ok && x.files.At(file).Name == name
 }
 
 // Finder returns a Find for one goroutine, which is quicker where the names mostly come in order.
 func (x Index) Finder() func(name string) (file int, ok bool) {
 	next := 0
 	return func(name string) (file int, ok bool) {
-		if file, ok = next, next < len(x.files) && x.files[next].Name == name; !ok {
+		if file, ok = next, next < x.files.Len() && x.files.At(next).Name == name; !ok {
 			file, ok = x.Find(name)
 		}
 		if ok {
@@ -83,5 +87,5 @@ func (x Index) Has(name string) bool {
 func (x Index) HasBelow(folder string) bool {
 	folder += "/"
 	file, ok := x.atOrAfter(folder)
-	return ok && strings.HasPrefix(x.files[file].Name, folder)
+	return ok && strings.HasPrefix(x.files.At(file).Name, folder)
 }

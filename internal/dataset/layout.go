@@ -63,12 +63,12 @@ func LargestPiece(bytes int64, peers int) int64 {
 }
 
 // NewLayout cuts each file into pieces of pieceChunks chunks of chunkSize bytes. It makes no packs.
-func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
+func NewLayout[L Listed](files L, chunkSize, pieceChunks int) (*Layout, error) {
 	return NewPackedLayout(files, chunkSize, pieceChunks, 0, func(int) PackClass { return Alone })
 }
 
 // NewPackedLayout is NewLayout, but neighbours of one class share a piece of up to packChunks chunks, which is at most pieceChunks.
-func NewPackedLayout(files []File, chunkSize, pieceChunks, packChunks int, class func(file int) PackClass) (*Layout, error) {
+func NewPackedLayout[L Listed](files L, chunkSize, pieceChunks, packChunks int, class func(file int) PackClass) (*Layout, error) {
 	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
 		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
 	}
@@ -76,15 +76,16 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks, packChunks int, class
 }
 
 // NewLayoutOfParts is NewPackedLayout for pieces of any size from a chunk up, such as the parts of an upload. Each piece's last chunk may be short.
-func NewLayoutOfParts(files []File, chunkSize, pieceSize, packChunks int, class func(file int) PackClass) (*Layout, error) {
+func NewLayoutOfParts[L Listed](listed L, chunkSize, pieceSize, packChunks int, class func(file int) PackClass) (*Layout, error) {
+	files := ListOf(listed)
 	if chunkSize < 1 || pieceSize < chunkSize || pieceSize > MaxPieceSize {
 		return nil, fmt.Errorf("pieces of %d bytes: a piece must hold between a chunk of %d bytes and %d MiB", pieceSize, chunkSize, MaxPieceSize>>20)
 	}
 	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: (pieceSize + chunkSize - 1) / chunkSize, pieceSize: pieceSize,
-		firstPiece: make([]int32, len(files)), firstChunk: make([]int64, len(files)+1)}
+		firstPiece: make([]int32, files.Len()), firstChunk: make([]int64, files.Len()+1)}
 	var unpacked int64 // pieces, if there were no packs
-	for i := range files {
-		size := files[i].Size
+	for i := range files.Len() {
+		size := files.Size(i)
 		if size < 0 || size/int64(l.PieceSize()) >= MaxPieces-unpacked {
 			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
 		}
@@ -94,20 +95,20 @@ func NewLayoutOfParts(files []File, chunkSize, pieceSize, packChunks int, class 
 	}
 	l.numberBilled()
 	joins, pieces, extents := l.packing(min(packChunks, pieceSize/chunkSize), class), int32(0), int32(0)
-	for i := range files {
+	for i := range files.Len() {
 		l.firstPiece[i] = pieces
 		switch {
 		case joins.Has(i):
 			pack := &l.groups[len(l.groups)-1]
-			pack.packSize = max(pack.packSize, int32(files[pack.file].Size)) + int32(files[i].Size)
+			pack.packSize = max(pack.packSize, int32(files.Size(int(pack.file)))) + int32(files.Size(i))
 			l.firstPiece[i], l.hasPacks = pack.piece, true
-		case files[i].Size > 0:
+		case files.Size(i) > 0:
 			l.groups = append(l.groups, group{file: int32(i), piece: pieces, extent: extents})
 			pieces += int32(l.countPieces(i))
 		}
 		extents += int32(l.countPieces(i))
 	}
-	l.groups = append(l.groups, group{file: int32(len(files)), piece: pieces, extent: extents})
+	l.groups = append(l.groups, group{file: int32(files.Len()), piece: pieces, extent: extents})
 	return l, nil
 }
 
@@ -125,7 +126,7 @@ func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
 func (l *Layout) Pieces() int { return int(l.groups[len(l.groups)-1].piece) }
 
 // Chunks is the number of chunks.
-func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
+func (l *Layout) Chunks() int64 { return l.firstChunk[l.Files.Len()] }
 
 // Bytes is the size of all files together.
 func (l *Layout) Bytes() int64 { return l.bytes }
@@ -176,7 +177,7 @@ func (l *Layout) Piece(p int) Piece {
 	}
 	nth := int64(p) - int64(g.piece)
 	offset := nth * int64(l.PieceSize())
-	size := min(int64(l.PieceSize()), l.Files[file].Size-offset)
+	size := min(int64(l.PieceSize()), l.Files.Size(file)-offset)
 	return Piece{
 		File:       file,
 		Offset:     offset,
@@ -187,7 +188,7 @@ func (l *Layout) Piece(p int) Piece {
 }
 
 func (l *Layout) fileOfChunk(chunk int64) int {
-	return sort.Search(len(l.Files), func(i int) bool { return l.firstChunk[i+1] > chunk })
+	return sort.Search(l.Files.Len(), func(i int) bool { return l.firstChunk[i+1] > chunk })
 }
 
 // Locate returns the piece that holds a chunk, and how many of the piece's chunks come before it.
@@ -203,16 +204,17 @@ func (l *Layout) Chunk(chunk int64) Piece {
 	nth, perPiece := chunk-l.firstChunk[file], int64(l.PieceChunks)
 	within := nth % perPiece * int64(l.ChunkSize)
 	offset := nth/perPiece*int64(l.pieceSize) + within
-	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), int64(l.pieceSize)-within, l.Files[file].Size-offset)), FirstChunk: chunk, Chunks: 1}
+	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), int64(l.pieceSize)-within, l.Files.Size(file)-offset)), FirstChunk: chunk, Chunks: 1}
 }
 
 // ChunksIn is the number of chunks that a file of some size would be cut into.
 func ChunksIn(size int64, chunkSize int) int64 { return ceilDiv(size, int64(chunkSize)) }
 
 // CountChunks is the number of chunks that files would be cut into.
-func CountChunks(files []File, chunkSize int) (n int64) {
-	for _, f := range files {
-		n += ceilDiv(f.Size, int64(chunkSize))
+func CountChunks[L Listed](listed L, chunkSize int) (n int64) {
+	files := ListOf(listed)
+	for i := range files.Len() {
+		n += ceilDiv(files.Size(i), int64(chunkSize))
 	}
 	return n
 }

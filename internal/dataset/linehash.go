@@ -64,8 +64,8 @@ func (h *LineHash) End() {
 }
 
 // Files adds the lines that spell gives each file. It calls spell from several goroutines, each with a LineHash of its own.
-func (h *LineHash) Files(files []File, spell func(h *LineHash, f *File)) *LineHash {
-	WriteInBatches(h, files, func(text []byte, batch []File) []byte {
+func (h *LineHash) Files(files List, spell func(h *LineHash, f *File)) *LineHash {
+	files.writeInBatches(h, func(text []byte, batch []File) []byte {
 		lines := LineHash{line: text}
 		for i := range batch {
 			spell(&lines, &batch[i])
@@ -75,11 +75,25 @@ func (h *LineHash) Files(files []File, spell func(h *LineHash, f *File)) *LineHa
 	return h
 }
 
+const batchItems = 1024
+
 // WriteInBatches gives a hash what encode appends for some items, in order. Several batches are encoded at once.
 func WriteInBatches[T any](hash io.Writer, items []T, encode func(to []byte, batch []T) []byte) {
-	const batchItems = 1024
 	batches := slices.Collect(slices.Chunk(items, batchItems))
 	for encoded := range background.Ahead(len(batches), func(i int, spare []byte) []byte { return encode(spare[:0], batches[i]) }) {
+		hash.Write(encoded)
+	}
+}
+
+// writeInBatches is WriteInBatches for the files of a list.
+func (l List) writeInBatches(hash io.Writer, encode func(to []byte, batch []File) []byte) {
+	for encoded := range background.Ahead((l.Len()+batchItems-1)/batchItems, func(i int, to []byte) []byte {
+		to = to[:0]
+		for batch := range l.batches(i*batchItems, min((i+1)*batchItems, l.Len())) {
+			to = encode(to, batch)
+		}
+		return to
+	}) {
 		hash.Write(encoded)
 	}
 }

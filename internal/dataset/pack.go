@@ -30,7 +30,7 @@ func (l *Layout) packing(packChunks int, class func(file int) PackClass) bitset.
 		before int // how many of those come before start
 		start  int // the first file of the stretch that it would cut in two
 	}
-	joins := bitset.New(len(l.Files))
+	joins := bitset.New(l.Files.Len())
 	seen := 0
 	var open []split // in falling order of rank
 	// closeBelow ends, at a file, the stretches of the splits up to a rank. A stretch that fits in a piece is not cut.
@@ -43,7 +43,7 @@ func (l *Layout) packing(packChunks int, class func(file int) PackClass) bitset.
 	}
 	const highest = ^uint64(0)
 	runStart, runClass := split{}, Alone
-	for file := range l.Files {
+	for file := range l.Files.Len() {
 		kind := Alone
 		if pieces := l.countPieces(file); pieces == 0 {
 			continue
@@ -55,7 +55,7 @@ func (l *Layout) packing(packChunks int, class func(file int) PackClass) bitset.
 			closeBelow(highest, file)
 			runStart, runClass = s, kind
 		} else {
-			s.rank = xxh3.HashString(l.Files[file].Name)
+			s.rank = xxh3.HashString(l.Files.At(file).Name)
 			closeBelow(s.rank, file)
 			left := runStart
 			if len(open) > 0 {
@@ -66,6 +66,6 @@ func (l *Layout) packing(packChunks int, class func(file int) PackClass) bitset.
 		}
 		seen++
 	}
-	closeBelow(highest, len(l.Files))
+	closeBelow(highest, l.Files.Len())
 	return joins
 }

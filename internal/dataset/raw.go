@@ -29,9 +29,10 @@ func (r Raw) Restore(f *File) {
 type Raws map[int]Raw
 
 // RawsOf is RawOf for a list.
-func RawsOf(files []File) Raws {
+func RawsOf[L Listed](listed L) Raws {
+	files := ListOf(listed)
 	raws := Raws{}
-	for n, f := range files {
+	for n, f := range files.All() {
 		if r := RawOf(f); r != (Raw{}) {
 			raws[n] = r
 		}

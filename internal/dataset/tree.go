@@ -102,6 +102,20 @@ func MakeTree(entries []File) ([]File, error) {
 	return tree, nil
 }
 
+// AsTree is MakeTree for a list. One that is a Tree already, as a seal's should be, stays as it is and is not unpacked.
+func AsTree(entries List) (List, error) {
+	var before File
+	for i, f := range entries.All() {
+		implied := i > 0 && !(before.Mode.IsDir() && before.Mode != fs.ModeDir) && strings.HasPrefix(f.Name, before.Name) && HasBelow(entries, before.Name)
+		if f.check() != nil || i > 0 && f.Name <= before.Name || implied {
+			tree, err := MakeTree(entries.Clone())
+			return ListOf(tree).Packed(), err
+		}
+		before = f
+	}
+	return entries, nil
+}
+
 // byName sorts files without copying two for each comparison, as package slices would.
 type byName []File
 
@@ -152,24 +166,22 @@ func (f *File) check() error {
 }
 
 // Search returns where a name is, or would be, in files that are in order of name. A seal's table may follow them, and is never found.
-func Search(files []File, name string) (int, bool) {
-	if n := len(files) - 1; n >= 0 && files[n].Seal {
-		files = files[:n]
-	}
-	return sort.Find(len(files), func(i int) int { return strings.Compare(name, files[i].Name) })
+func Search[L Listed](files L, name string) (int, bool) {
+	return ListOf(files).WithoutSeal().search(name)
 }
 
 // Find looks a name up in files that are in order of name.
-func Find(files []File, name string) (File, bool) {
+func Find[L Listed](listed L, name string) (File, bool) {
+	files := ListOf(listed)
 	if i, ok := Search(files, name); ok {
-		return files[i], true
+		return files.At(i), true
 	}
 	return File{}, false
 }
 
 // Beyond returns the entries of one Tree whose names another lacks.
-func Beyond(tree, other []File) (more []File) {
-	for _, f := range tree {
+func Beyond[L Listed](tree, other L) (more []File) {
+	for f := range ListOf(tree).Values() {
 		if _, ok := Search(other, f.Name); !ok {
 			more = append(more, f)
 		}
@@ -178,20 +190,22 @@ func Beyond(tree, other []File) (more []File) {
 }
 
 // HasBelow reports whether files, which are in order of name, have an entry inside this folder.
-func HasBelow(files []File, folder string) bool {
+func HasBelow[L Listed](listed L, folder string) bool {
+	files := ListOf(listed)
 	i, _ := Search(files, folder+"/")
-	return i < len(files) && strings.HasPrefix(files[i].Name, folder+"/")
+	return i < files.Len() && strings.HasPrefix(files.At(i).Name, folder+"/")
 }
 
 // WithoutFolderModes returns a Tree as a source that knows no folder's mode would list it: only empty folders have entries.
-func WithoutFolderModes(tree []File) []File {
-	return slices.AppendSeq(make([]File, 0, len(tree)), EachWithoutFolderModes(tree))
+func WithoutFolderModes[L Listed](tree L) []File {
+	return slices.AppendSeq(make([]File, 0, ListOf(tree).Len()), EachWithoutFolderModes(tree))
 }
 
 // EachWithoutFolderModes yields the entries of WithoutFolderModes.
-func EachWithoutFolderModes(tree []File) iter.Seq[File] {
+func EachWithoutFolderModes[L Listed](listed L) iter.Seq[File] {
+	tree := ListOf(listed)
 	return func(yield func(File) bool) {
-		for _, f := range tree {
+		for f := range tree.Values() {
 			if f.Mode.IsDir() {
 				if f.Mode = fs.ModeDir; HasBelow(tree, f.Name) {
 					continue
@@ -205,11 +219,12 @@ func EachWithoutFolderModes(tree []File) iter.Seq[File] {
 }
 
 // ViaLink returns what reports whether a name in a Tree is a link, or lies behind one. It is much quicker than Follow on a large tree.
-func ViaLink(tree []File) func(name string) bool {
+func ViaLink[L Listed](listed L) func(name string) bool {
+	tree := ListOf(listed)
 	links := map[string]bool{}
-	for i := range tree {
-		if tree[i].Link.String() != "" {
-			links[tree[i].Name] = true
+	for f := range tree.Values() {
+		if f.Link.String() != "" {
+			links[f.Name] = true
 		}
 	}
 	return func(name string) bool {
@@ -222,8 +237,9 @@ func ViaLink(tree []File) func(name string) bool {
 
 // Follow returns what a name in a Tree comes to, once the links on its way are followed.
 // If one of them may leave the tree, it returns the name of that link.
-func Follow(tree []File, name string) string {
-	if i, ok := Search(tree, name); len(tree) == 0 || ok && tree[i].Link.String() == "" { // no entry lies behind a link
+func Follow[L Listed](listed L, name string) string {
+	tree := ListOf(listed)
+	if i, ok := Search(tree, name); tree.Len() == 0 || ok && tree.At(i).Link.String() == "" { // no entry lies behind a link
 		return name
 	}
 	for dir, hops := name, 0; ValidName(dir) && hops < maxLinkHops; {
@@ -241,7 +257,7 @@ func Follow(tree []File, name string) string {
 }
 
 // HasName reports whether a tree has a name, be it only as the folder of other entries.
-func HasName(tree []File, name string) bool {
+func HasName[L Listed](tree L, name string) bool {
 	_, isEntry := Find(tree, name)
 	return isEntry || HasBelow(tree, name)
 }

@@ -69,7 +69,7 @@ func (e encodedFiles) decode(sum xxh3.Uint128) (dataset.List, error) {
 		return dataset.List{}, err
 	}
 	for _, files := range dataset.Shared() {
-		if len(files) == count && dataset.QuickSum(files) == sum {
+		if files.Len() == count && dataset.QuickSum(files) == sum {
 			return files, nil
 		}
 	}

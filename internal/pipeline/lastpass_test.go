@@ -54,7 +54,7 @@ const passPieces = 2 * 32
 
 func newPassRig(t *testing.T, out string) *passRig {
 	const size = readback.LargeFile
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: size, Version: "1"}, {Name: "b", Size: size, Version: "1"}},
+	j, err := job.New(job.Spec{Peers: 1, Files: dataset.ListOf([]dataset.File{{Name: "a", Size: size, Version: "1"}, {Name: "b", Size: size, Version: "1"}}),
 		ChunkSize: 2 * size / passPieces, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	must(t, err)
 	r := &passRig{rig: &rig{t: t, onSync: func() {}}, fs: &rottingDisk{FS: disk.OS, reads: make(chan struct{}, 1)}, data: make([]byte, 2*size)}

@@ -10,6 +10,7 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/seal"
 )
 
 func liveHeap() int64 {
@@ -20,21 +21,37 @@ func liveHeap() int64 {
 	return int64(m.HeapAlloc)
 }
 
-// It measures a hundredth of the largest tree.
-func TestTheLargestTreesJobFitsIn256MiB(t *testing.T) {
-	files := make([]dataset.File, dataset.MaxEntries/100)
+// jobBytes returns the memory that a job and its listing take for each file of a large release.
+func jobBytes(t *testing.T) int64 {
+	const count = 140_000
+	files := make([]dataset.File, count)
 	for i := range files {
-		files[i] = dataset.File{Name: fmt.Sprintf("file-%07d", i), Size: 1000, Version: fmt.Sprintf(`"%x"`, i)}
+		name := fmt.Sprintf("package%03d/package%04d/package%05d/package%06d/module%07d.py", i/10_000, i/1000, i/100, i/10, i)
+		files[i] = dataset.File{Name: name, Size: 1000, Version: seal.VersionOf(name), Object: fmt.Sprintf("data/00/%040d-0701807418ab-8388608@%d", i/8000, i%8000*1000)}
 	}
+	l, terms := Listing{Files: dataset.ListOf(files)}, Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 10_000}
+	l.trim(terms)
 	roster := &fleet.Roster{Peers: []fleet.Peer{{Key: make(ed25519.PublicKey, ed25519.PublicKeySize)}}}
-	j, _, err := JobOf(Listing{Files: dataset.ListOf(files)}, Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 10_000}, roster)
+	j, _, err := JobOf(l, terms, roster)
 	if err != nil {
 		t.Fatal(err)
 	}
 	with := liveHeap()
 	runtime.KeepAlive(j)
+	runtime.KeepAlive(l)
+	return (with - liveHeap()) / count
+}
+
+// An agent has two jobs at once, and they may take a third of its memory.
+func TestTwoJobsOfHalfAMillionFilesFitIn85MiB(t *testing.T) {
+	if each := jobBytes(t); each < 12 || 2*500_000*each > 85<<20 {
+		t.Errorf("a file takes %d bytes", each)
+	}
+}
+
+func TestTheLargestTreesJobFitsIn256MiB(t *testing.T) {
 	var broken error
-	if whole := 100 * (with - liveHeap()); whole > 256<<20 {
+	if whole := dataset.MaxEntries * jobBytes(t); whole > 256<<20 {
 		broken = fmt.Errorf("it would take %d MiB", whole>>20)
 	}
 	knownbug.Expect(t, "many-files-pass-memory", broken)

@@ -30,7 +30,7 @@ func (a indifferent) Urgent() bitset.Set   { return a.urgent }
 func newFastSwarm(t *testing.T, size int64) (s *Swarm, asked, other *link) {
 	const peers = 20
 	j, err := job.New(job.Spec{Peers: peers, ChunkSize: 10_000, PieceChunks: 48, Rule: job.Crash, Seed: "1",
-		Declaration: job.Declaration{Beta: 0.25, Risk: 1e-9}, Files: []dataset.File{{Size: size, Version: "1"}}})
+		Declaration: job.Declaration{Beta: 0.25, Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{{Size: size, Version: "1"}})})
 	if err != nil {
 		t.Fatal(err)
 	}

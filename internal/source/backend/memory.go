@@ -87,7 +87,7 @@ func (m *Memory) ForgetHeads() {
 func (m *Memory) Swap(pages []Page) (same bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	same, m.pages = slices.Equal(m.pages, pages), pages // the older pages may keep all the names of their listing alive; see ShareNames
+	same, m.pages = slices.Equal(m.pages, pages), pages
 	return same
 }
 

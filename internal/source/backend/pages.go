@@ -41,15 +41,6 @@ func SortedPages(list *spool.List[Page]) ([]Page, error) {
 	return pages, err
 }
 
-// ShareNames makes each folder's name a part of the name of a file in it, so that it takes no memory.
-func ShareNames(pages []Page, files []dataset.File) {
-	for i, p := range pages {
-		if n, _ := dataset.Search(files, p.Name); n < len(files) && strings.HasPrefix(files[n].Name, p.Name) {
-			pages[i].Name = files[n].Name[:len(p.Name)]
-		}
-	}
-}
-
 // A PageKind says which request checks a page.
 type PageKind int
 
