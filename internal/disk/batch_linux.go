@@ -103,6 +103,7 @@ func (o osFS) readBatch(reads []BatchRead) {
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
+	direct := unix.O_DIRECT // which saves two calls for each file, until the kernel does not vouch for one
 	for i := range reads {
 		size := (len(reads[i].Into) + Block - 1) / Block * Block
 		if b.count == batchFiles || b.used+size > batchBytes {
@@ -111,9 +112,21 @@ func (o osFS) readBatch(reads []BatchRead) {
 		if size > batchBytes || reads[i].Name == "" {
 			continue
 		}
-		if fd, err := o.openRaw(reads[i].Name, unix.O_RDONLY); err == nil {
-			b.add(&reads[i], fd, size)
+		fd, err := o.openRaw(reads[i].Name, unix.O_RDONLY|direct)
+		if errors.Is(err, unix.EINVAL) && direct != 0 {
+			direct = 0
+			fd, err = o.openRaw(reads[i].Name, unix.O_RDONLY)
 		}
+		if err != nil {
+			continue
+		} else if direct != 0 && !isDirect(fd) {
+			direct = 0
+			_ = changeFlags(fd, 0, unix.O_DIRECT) // or else the read fails, and the caller repeats it
+		}
+		if direct == 0 {
+			bypassCache(fd, 0, int64(size))
+		}
+		b.add(&reads[i], fd, size)
 	}
 	b.run(&q)
 }
@@ -131,8 +144,13 @@ func (o osFS) readFromMemory(reads []BatchRead) {
 	}
 }
 
+// isDirect reports whether the kernel vouches that direct reads of a file come from the disk.
+func isDirect(fd int) bool {
+	known, fits := directReads(fd)
+	return known && fits
+}
+
 func (b *batch) add(read *BatchRead, fd, size int) {
-	bypassCache(fd, 0, int64(size))
 	blocks, n := b.blocks[b.used:][:size], b.count
 	touch(blocks)
 	b.requests[n] = iocb{data: uint64(n), fd: uint32(fd), buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(blocks)))), size: uint64(size), offset: 0}

@@ -56,7 +56,7 @@ func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool,
 	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, x.Mask&unix.STATX_DIOALIGN != 0 && x.Dio_offset_align == 0, born, err
 }
 
-// statx is unix.Statx without a copy of the name on the heap. A night makes a dozen for each file.
+// statx is unix.Statx without a copy of the name on the heap. A sync makes several for each file.
 func statx(dir int, base string, flags, mask int, x *unix.Statx_t) error {
 	var name [128]byte
 	if len(base) >= len(name) || strings.IndexByte(base, 0) >= 0 {
@@ -183,14 +183,19 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 // whoever else reads the file. But some disks refuse it, and some take it and use the cache all the
 // same, so the range is also evicted unless the kernel vouches for this file. On tmpfs the cache is the disk.
 func bypassCache(fd int, offset, length int64) {
-	var st unix.Statx_t
-	known := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &st) == nil && st.Mask&unix.STATX_DIOALIGN != 0
-	if !known || st.Dio_offset_align != 0 && max(st.Dio_offset_align, st.Dio_mem_align) <= Block {
+	if known, fits := directReads(fd); !known || fits {
 		if changeFlags(fd, unix.O_DIRECT, unix.O_NONBLOCK) == nil && known {
 			return
 		}
 	}
 	evict(fd, offset, length)
+}
+
+// directReads reports whether the kernel says if a file has direct reads, and whether it has them in whole blocks.
+func directReads(fd int) (known, fits bool) {
+	var st unix.Statx_t
+	known = statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &st) == nil && st.Mask&unix.STATX_DIOALIGN != 0
+	return known, st.Dio_offset_align != 0 && max(st.Dio_offset_align, st.Dio_mem_align) <= Block
 }
 
 // evictInstead is for a disk that took O_DIRECT, and then refused a read. It reports whether to try that again.
