@@ -29,6 +29,7 @@ type witness struct {
 	published atomic.Bool
 	last      atomic.Pointer[template] // see factAbout
 	recovered []facts.Fact             // from the unsynced log, until Witness
+	census    *facts.Census            // see Legacy
 
 	mu      sync.Mutex
 	marks   Marks
@@ -173,6 +174,7 @@ func (d *Depot) factAbout(g grounds) facts.Fact {
 // Inherit takes over what an import has found. Call it before any piece is read or written.
 func (d *Depot) Inherit(l Legacy) {
 	d.witness.proven, d.stays, d.copies = slices.Clone(l.Proven), l.Stays, l.Copies
+	d.witness.census = l.Census
 }
 
 // IsProvenPack reports whether a piece is a pack whose files have all come unread from a finished copy, with their facts.
@@ -451,6 +453,7 @@ func (d *Depot) CompactFacts() error {
 	if err = cmp.Or(err, d.syncFacts()); err != nil {
 		return err
 	}
+	d.witness.log.UseCensus(d.witness.census)
 	return d.witness.log.Compact(d.job, d.witness.terms, d.fileReader(), heirs)
 }
 

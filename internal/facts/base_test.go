@@ -3,10 +3,12 @@ package facts
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strconv"
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/disk/memfs"
 	"mete/internal/job"
 	"mete/internal/state"
@@ -44,6 +46,11 @@ func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
 			folder := state.At(cut, "/out")
 			l, err := Open(folder)
 			check(t, err)
+			if night%2 == 1 { // as an import would
+				census, err := NewJudge(j, Terms{}, nil).ScanBase(folder, func([]Fact) {})
+				check(t, err)
+				l.UseCensus(census)
+			}
 			cut.CrashAfter(steps)
 			finished = l.Compact(j, Terms{}, nil, nil) == nil && !cut.Stopped()
 			cut.Crash(rand.New(rand.NewPCG(1, uint64(steps))))
@@ -65,6 +72,57 @@ func TestALargeLogIsRewrittenSeldomAndNoCrashLosesAFact(t *testing.T) {
 	}
 	if len(bases) < 2 || len(bases) > nights/3 || bases[0] {
 		t.Errorf("%d nights had the bases %v", nights, bases)
+	}
+}
+
+// A baseReads counts the openings of a log's base.
+type baseReads struct {
+	disk.FS
+	count int
+}
+
+func (d *baseReads) OpenFile(name string, flag int) (disk.File, error) {
+	if filepath.Base(name) == string(state.FactsBase) {
+		d.count++
+	}
+	return d.FS.OpenFile(name, flag)
+}
+
+func TestACensusSparesTheBaseUnlessAFileHasFactsOnBothSides(t *testing.T) {
+	t.Parallel()
+	fsys, versions := &baseReads{FS: memfs.New()}, make([]int, 2000)
+	folder := state.At(fsys, "/out")
+	check(t, folder.Create())
+	// sync adds a fact about each file that is chosen, and returns how often its compaction read the base.
+	sync := func(chosen func(file int) bool) int {
+		var files []dataset.File
+		for file, version := range versions {
+			files = append(files, dataset.File{Name: fmt.Sprintf("%04d", file), Size: 10, Version: fmt.Sprint(file, "-of-night-", version)})
+		}
+		j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, PieceChunks: 1, Rule: job.Crash, Files: dataset.ListOf(files)})
+		check(t, err)
+		census, err := NewJudge(j, Terms{}, nil).ScanBase(folder, func([]Fact) {})
+		check(t, err)
+		l, err := Open(folder)
+		check(t, err)
+		defer l.Close()
+		for file, f := range files {
+			if chosen(file) {
+				check(t, l.Add(Fact{Key(f), 0, 10, j.HasherOf(file), dataset.Hash{1, byte(file), byte(versions[file])}, &Evidence{Kind: Told, Job: IDOf(j.ID)}}))
+			}
+		}
+		l.UseCensus(census)
+		fsys.count = 0
+		check(t, l.Compact(j, Terms{}, nil, nil))
+		return fsys.count
+	}
+	sync(func(int) bool { return true })
+	versions[7]++
+	if reads := sync(func(file int) bool { return file == 7 }); reads != 0 {
+		t.Errorf("a new version of one file had the base read %d times", reads)
+	}
+	if reads := sync(func(file int) bool { return file == 8 }); reads != 1 {
+		t.Errorf("a new fact about a file of the base had that read %d times", reads)
 	}
 }
 

@@ -83,22 +83,25 @@ func (c *compaction) run(keepBase bool) error {
 	base, tail, find := NewIndexOf(j), NewIndexOf(j), dataset.NewIndex(j.Files).Finder()
 	defer base.Close()
 	defer tail.Close()
-	kept, dead, open := 0, 0, false
+	var counted tally
 	into := func(index *Index) func([]Fact) {
 		return func(record []Fact) {
 			for facts := range ByFile(record) {
-				file, ok := find(facts[0].File.Name)
-				same, stays := ok && c.judge.Same(file, facts[0]), keepBase && index == base
+				file, keeps := find(facts[0].File.Name)
+				open, stays := false, keepBase && index == base
+				if keeps {
+					keeps, open = c.judge.keeps(file, facts[0])
+				}
 				switch {
-				case !same && !(ok && c.judge.mayBeOtherwiseNamed(file, facts[0])):
+				case !keeps:
 					for _, heir := range c.heirs {
 						_ = heir.Add(facts...) // its Sync tells
 					}
 					if stays {
-						dead++
+						counted.dead++
 					}
 				case stays && !tail.Has(file):
-					kept, open = kept+1, open || same && !facts[0].Why.Final && !facts[0].Why.Partial
+					counted.kept, counted.open = counted.kept+1, counted.open || open
 				default:
 					index.Add(file, facts)
 				}
@@ -106,8 +109,12 @@ func (c *compaction) run(keepBase bool) error {
 		}
 	}
 	_, err := ScanTail(c.folder, into(tail))
-	found, unread := scan(c.folder, baseNames, into(base))
-	err = cmp.Or(err, unread)
+	if keepBase && c.sparesBase(tail) {
+		counted = c.census.tally
+	} else {
+		found, unread := scan(c.folder, baseNames, into(base))
+		counted.whole, err = found.Compacted, cmp.Or(err, unread)
+	}
 	for _, heir := range c.heirs {
 		for _, r := range c.was.Retractions {
 			heir.Retract(r)
@@ -116,7 +123,7 @@ func (c *compaction) run(keepBase bool) error {
 	}
 	if err != nil {
 		return err
-	} else if keepBase && (open || dead > kept/worthRewriting || !found.Compacted) { // the last means that it is damaged
+	} else if keepBase && counted.stale() {
 		return errStaleBase
 	}
 	return c.replace(base, tail, keepBase)

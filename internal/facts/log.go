@@ -146,6 +146,7 @@ func scan(folder state.Folder, names [2]state.Name, visit func([]Fact)) (s Summa
 type Log struct {
 	folder state.Folder
 	names  [len(logNames)]state.Name
+	census *Census // see UseCensus
 
 	syncing sync.Mutex // taken before writing, and held during a sync
 	writing sync.Mutex // taken before mu

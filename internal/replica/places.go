@@ -84,6 +84,7 @@ type knowledge struct {
 	judge        *facts.Judge
 	logs         []factLog // the oldest first, and the job's own last
 	own, foreign *facts.Index
+	census       *facts.Census      // of the job's own base
 	renamed      map[string][]int32 // by each other name that a file has facts under
 	stale        bitset.Set         // the files of which Judge.Stale holds
 	// rest has, encoded, the facts that may lead to bytes under another name or in another place. It is given up if those are many.
@@ -127,7 +128,9 @@ func (k *knowledge) each(visit func(factLog, *facts.Index, []facts.Fact)) error 
 			}
 		}
 		var err error
-		if log.base != 0 {
+		if log.base != 0 && log.own && k.census == nil {
+			k.census, err = k.judge.ScanBase(log.Folder, func(some []facts.Fact) { visit(log, k.own, some) })
+		} else if log.base != 0 {
 			err = facts.ScanBase(log.Folder, visitAll)
 		} else {
 			_, err = facts.ScanTail(log.Folder, visitAll)
