@@ -42,3 +42,21 @@ func TestDrawnNightsWithExactReads(t *testing.T) {
 		t.Errorf("only %d of %d nights had a strike", struck, nights)
 	}
 }
+
+// A quorum that is one vote short waits for a stall, long after the last read. That came of readers who counted on
+// a convict's vote that others lacked, and of readers whose neighbours had all read the piece before them.
+func TestNoQuorumIsLeftShortAmongForgers(t *testing.T) {
+	t.Parallel()
+	night, err := Named("forgers", job.Quorum, 24)
+	must(err)
+	for seed := range uint64(3) {
+		c := night(seed + 1)
+		c.VaultRate /= 4
+		r := Run(c)
+		if err := allDone(r); err != nil {
+			t.Fatal(err)
+		} else if r.OverFloor() > 1.75 {
+			t.Errorf("seed %d took %.2f floors", c.Seed, r.OverFloor())
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (a *Advisor) awaits(d duty) bool {
 	}
 	bySome, byAll := a.Swarm.Offered(i)
 	switch {
-	case byAll && a.stall < 2:
+	case byAll && a.stall < 2 && !a.lacksQuorum(i):
 	case !bySome || !a.pullable.Has(i) || !v.Wanted().Has(i):
 		return false
 	default:
@@ -85,6 +85,12 @@ func (a *Advisor) awaits(d duty) bool {
 	}
 	a.urgent.Put(i, !d.spare && !a.cutOff)
 	return true
+}
+
+// lacksQuorum reports whether the fleet has yet to settle a piece that needs a quorum. Its readers offer it before then,
+// and a peer's few chosen neighbours may all be among those.
+func (a *Advisor) lacksQuorum(i int) bool {
+	return a.View.Kind(i) == verify.Quorum && !a.View.Sure(i) && a.Gossip.Current()
 }
 
 // offerWait is how long one neighbour's offer puts off a read. In a short job a liar could make much of that.
