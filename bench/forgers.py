@@ -67,13 +67,13 @@ class Peer:
     def __init__(self, name, forger, command, log):
         self.name, self.copy, self.began = name, f"{args.work}/copies/{name}/archive.bin", time.time()
         self.result, self.ended = {"forger": forger, "convicted": 0, "at": {}}, threading.Event()
-        self.log = open(log, "w")
         os.makedirs(os.path.dirname(self.copy))
+        self.log, self.errors = open(log, "w"), open(f"{args.work}/copies/{name}.log", "w+")
         self.child = subprocess.Popen(
             [command[0], "get", f"http://{name}:x@{vault_host}:{FORGED_PORT if forger else TRUE_PORT}/archive.bin", "--out", self.copy,
              "--fleet", f"{args.fleet}/fleet.json", "--key", f"{args.fleet}/keys/{name}.key", "--faults", "byzantine", "--beta", str(args.beta),
              "--chunk-size", str(args.chunk), "--read-twice", "never", "--linger", "1h", "--json", *command[1:]],
-            stdout=subprocess.PIPE, stderr=self.log, text=True, env={**os.environ, "GOMAXPROCS": "2"})
+            stdout=subprocess.PIPE, stderr=self.errors, text=True, env={**os.environ, "GOMAXPROCS": "2"})
         self.follower = threading.Thread(target=self.follow)
         self.follower.start()
 
@@ -105,7 +105,9 @@ class Peer:
         os.kill(self.child.pid, signal.SIGKILL)
         usage = os.wait4(self.child.pid, 0)[2]
         self.follower.join()
-        self.log.close()
+        with self.log, self.errors:
+            self.errors.seek(0)
+            self.log.writelines(line for line in self.errors if "convicted a liar" not in line)  # there are hundreds of those
         self.result["core-seconds"], self.result["MiB"] = round(usage.ru_utime + usage.ru_stime, 2), usage.ru_maxrss // 1024
         if "done" in self.result["at"]:
             with open(self.copy, "rb") as copy:
