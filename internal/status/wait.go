@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"mete/internal/backoff"
 )
@@ -93,13 +94,30 @@ func Await(ctx context.Context, tolerated Tolerance, watchers ...*Watcher) []*Vi
 		w.checks = map[string]int64{}
 		w.mu.Unlock()
 	}
-	for {
+	for began := time.Now(); ; {
 		views := RefreshAll(ctx, watchers...)
 		if !slices.ContainsFunc(views, func(v *View) bool { return v.pastRejections(tolerated).Unfinished(tolerated) != "" }) {
 			return views
 		}
-		if backoff.Sleep(ctx, watchers[0].options.Every) != nil {
+		gap := waitGap(time.Since(began), views)
+		for _, w := range watchers {
+			w.mu.Lock()
+			w.waitGap = gap
+			w.mu.Unlock()
+		}
+		if backoff.Sleep(ctx, min(gap, watchers[0].options.Every)) != nil {
 			return views
 		}
 	}
+}
+
+// waitGap is the pause between the refreshes of a wait, unless Options.Every is shorter. It adds about a
+// tenth to the time that the wait has taken, and keeps to 400 calls a second.
+func waitGap(waited time.Duration, views []*View) time.Duration {
+	const least, perCall = 200 * time.Millisecond, time.Second / 400
+	var calls time.Duration
+	for _, v := range views {
+		calls += perCall * time.Duration(len(v.Peers))
+	}
+	return max(least, calls, waited/10)
 }

@@ -71,7 +71,8 @@ type Watcher struct {
 	followers map[string]*follower // by address
 	roll      roll
 	// checks has the number of the check that each agent has agreed to, by its name. It is nil unless a wait has begun.
-	checks map[string]int64
+	checks  map[string]int64
+	waitGap time.Duration // zero unless a wait has paused
 }
 
 // A peerRecord is what a Watcher knows of one peer.
@@ -218,7 +219,7 @@ func (w *Watcher) view() *View {
 
 // every is the least time between questions to one node. The lock is held.
 func (w *Watcher) every() time.Duration {
-	return max(w.options.Every, perNode*time.Duration(len(w.followers)))
+	return max(min(w.options.Every, cmp.Or(w.waitGap, w.options.Every)), perNode*time.Duration(len(w.followers)))
 }
 
 // askMembers asks those that are due, and returns the answers that are worth waiting for.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	. "mete/internal/fleettest"
 )
@@ -15,6 +16,15 @@ func TestWaitCanBeRepeated(t *testing.T) {
 	inEachWaitFleet(t, func(f *waitFleet) {
 		for range 12 {
 			f.succeeds(f.wait("150s"), f.nodes)
+		}
+	})
+}
+
+func TestWaitEndsSoonAfterTheLastSwitch(t *testing.T) {
+	runReleases(t, 2, nil, func(r releaser) {
+		began := time.Now()
+		if r.awaitFleet(); time.Since(began) > time.Second {
+			r.Errorf("a wait for a fleet that is current takes %v", time.Since(began))
 		}
 	})
 }
