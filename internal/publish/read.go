@@ -91,7 +91,7 @@ func (r *Repository) readPointer(ctx context.Context) (s *state, err error) {
 	s.version, err = r.readSwapped(ctx, repo.PointerName, func(b []byte) error {
 		p, err := repo.ParsePointer(b)
 		if err == nil {
-			s.Pointer, s.readOnly = *p, repo.CheckWritable[repo.Pointer](b)
+			s.Pointer, s.length, s.readOnly = *p, len(b), repo.CheckWritable[repo.Pointer](b)
 		}
 		return err
 	})

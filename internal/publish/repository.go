@@ -67,6 +67,7 @@ type state struct {
 	repo.Pointer
 	list     repo.List
 	version  string // of the pointer; empty if the repository has yet to be made
+	length   int    // of the pointer, in bytes
 	readOnly error  // why this mete must not change it
 }
 
@@ -167,15 +168,15 @@ func encode(value any) []byte {
 	return append(b, '\n')
 }
 
-// encodePointer pads a pointer so that any 16 moves in a row differ in length. A web server's
+// encodePointer pads the next pointer so that any 16 in a row differ in length. A web server's
 // ETag, and rsync's test for a change, may otherwise be the same for two moves within one second.
-func encodePointer(p repo.Pointer) []byte {
+func (s *state) encodePointer() []byte {
 	const lengths = 16
-	b := bytes.TrimSpace(encode(p))
-	for (int64(len(b))+p.Serial)%lengths != 0 { // so most moves shrink it, which suits a full disk
-		b = append(b, ' ')
+	b := encode(s.Pointer)
+	for (len(b)+1-s.length)%lengths != 0 { // so most writes shrink it, which suits a full disk
+		b = slices.Insert(b, len(b)-1, ' ')
 	}
-	return append(b, '\n')
+	return b
 }
 
 // change applies edit to the state, and makes that the repository's by one conditional write. If another command comes first, it
@@ -229,7 +230,7 @@ func (r *Repository) commit(ctx context.Context, s *state, list []byte) (now *st
 		}
 		if failure == nil {
 			s.Write = rand.Text()
-			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, encodePointer(s.Pointer))
+			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, s.encodePointer())
 		}
 		if failure != nil && failure != errNotStored && !errors.Is(failure, storage.ErrCondition) {
 			// The new list stays, since the write may yet happen. On a full disk it cannot, and a forget needs the room.
