@@ -26,8 +26,8 @@ type Policy struct {
 	Reuse, Siblings []string
 	// SealEntries, if not nil, is the whole table of the job's seal. Only the direct rule has that from the start.
 	SealEntries []byte
-	// LikelyTable, if not nil, is a guess at that table. An import takes those of its pages that are right.
-	LikelyTable []byte
+	// LikelyTable, if not nil, hands over a guess at that table, once. An import takes those of its pages that are right.
+	LikelyTable func() []byte
 	// FormerVersion, if not nil, is as in the vault's traits.
 	FormerVersion func(dataset.File) string
 	// VaultAhead is how far the vault's clock is ahead of this machine's.

@@ -48,9 +48,6 @@ func (h *importer) takeFromJobs() error {
 		counting = counting && !finished
 	}
 	h.store.SetReads(h.reads)
-	if err := h.takePages(h.policy.LikelyTable); err != nil {
-		return err
-	}
 	return h.rebuildTable(table, finishedAlike)
 }
 

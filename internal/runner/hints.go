@@ -33,7 +33,11 @@ func (t *try) takeHints(ctx context.Context) (h draft.Hints) {
 		return h
 	}
 	table, _ := last.Table() // without it the fleet reads the new one
-	peer.Policy.LikelyTable = change.Table(table)
+	likely := change.Table(table)
+	peer.Policy.LikelyTable = func() (table []byte) { // copies of the policy last as long as the job, and must not keep it
+		table, likely = likely, nil
+		return table
+	}
 	h.Runs = onlyFrom(last, change.Runs)
 	h.Open = func(f runs.File) (draft.OldFile, error) { return disk.OpenPlain(disk.Join(top, f.Name), f.Size) }
 	return h
