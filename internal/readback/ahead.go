@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,7 +66,7 @@ type ahead struct {
 
 // A batch is some files that are read together. Its record has an entry for each that was read: a key, a part of the digest, and a root unless that is the same.
 type batch struct {
-	first  string // the name of its first file
+	first  string // the name of its first file, copied so as to keep no page of names alive
 	at     moment // just before its stamps were taken
 	marked bool   // some of its files have marks
 	record place
@@ -168,7 +169,7 @@ func (a *ahead) run(ctx context.Context, files iter.Seq2[dataset.File, bool]) {
 			buf, idle = idle[last], idle[:last]
 		}
 		buf = slices.Grow(buf[:0], bytes)[:bytes]
-		b := &batch{first: group[0].name, at: a.noteReader(1), marked: slices.ContainsFunc(group, func(f wanted) bool { return !f.linked })}
+		b := &batch{first: strings.Clone(group[0].name), at: a.noteReader(1), marked: slices.ContainsFunc(group, func(f wanted) bool { return !f.linked })}
 		a.batches, readers, due = append(a.batches, b), readers+1, time.Now().Add(time.Duration(len(group))*filePace)
 		go func() {
 			b.record = a.spool.put(a.read(group, buf))
