@@ -16,6 +16,12 @@ var inHaste = []mutant{
 		"sim.TestHealthyNodesStayNearTheirFloors", "that is more than"},
 	{"nobody stays for a member whose call is still open", "protocol/leave/missed.go", "missed.reach == connected", "missed.reach <= connected",
 		"protocol/leave.TestOthersAreAskedToStayForAPartnerThatHasYetToAnswer", "and not for member"},
+	{"the seal's pages are as good as any piece", "protocol/swarm/pick.go", "Count(first, end) == 0", "Count(first, end) >= 0",
+		"protocol.TestTheSealsPagesAreAskedForFirst", "was asked for after"},
+	{"a short job adds no readers", "protocol/advice/crew.go", "a.round < lastRound", "a.round < 0",
+		"sim.TestALaterNightWaitsForNoSlowReader", "after the median start"},
+	{"a crew waits for members that have not begun", "protocol/advice/crew.go", "return !a.Swarm.Volunteered(peer) && (", "return false && (",
+		"sim.TestALaterNightWaitsForNoSlowReader", "after the median start"},
 	{"a slow member keeps all its reads", "protocol/swarm/swarm.go", "\ts.delegate(elapsed)\n", "",
 		"sim.TestSlowMembersDoNotHoldUpFastOnes", "that is more than"},
 }

@@ -54,8 +54,31 @@ func TestALiarCanDelegateOnlyAQuarterOfAShare(t *testing.T) {
 	}
 }
 
+func TestTheSealsPagesAreAskedForFirst(t *testing.T) {
+	r := newRig(t, job.Seal, 64)
+	r.vaultDown = true
+	first, end := r.Job.Pages()
+	l := r.connect(4, true, false)
+	r.offerAll(l)
+	for pages := 0; pages < end-first; r.tick(step.TickEvery) {
+		for _, want := range heard[*wire.Want](l) {
+			for _, i := range want.Pieces {
+				if r.give(l, i, r.Piece(i)); i >= first {
+					pages++
+				} else if pages < end-first-len(r.asked) {
+					t.Fatalf("piece %d was asked for after %d of %d pages", i, pages, end-first)
+				}
+			}
+		}
+		if r.now > time.Minute {
+			t.Fatalf("only %d pages were asked for", pages)
+		}
+	}
+}
+
 func TestHintsOutsideTheJobEndTheLink(t *testing.T) {
-	for _, m := range []wire.Message{&wire.Gone{Peers: []int{rigPeers}}, &wire.Delegate{Pieces: []int{0, 64}}} {
+	for _, m := range []wire.Message{&wire.Gone{Peers: []int{rigPeers}}, &wire.Delegate{Pieces: []int{0, 64}},
+		&wire.Volunteers{}, &wire.Volunteers{Members: []uint64{1 << rigPeers}}} {
 		r := newRig(t, job.Crash, 64)
 		l := r.connect(1, false, false)
 		if r.say(l, m); l.open {

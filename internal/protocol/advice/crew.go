@@ -96,7 +96,10 @@ func (a *Advisor) Round() int { return a.round }
 
 // Seats is how many are worth filling. Any that the promises need are, well before a stalled node would rely on them.
 func (a *Advisor) Seats() int {
-	if a.hands == 0 || a.stall > 0 || a.now > a.Patience/2 && a.round > 0 || a.now > a.Patience {
+	if a.hands == 0 {
+		a.measureWork()
+	}
+	if a.stall > 0 || a.now > a.Patience/2 && a.round > 0 || a.now > a.Patience {
 		return a.job.Peers
 	}
 	return min(a.seats<<max(a.round-outsidersJoin+1, 0), a.job.Peers)

@@ -137,9 +137,6 @@ func (s *Swarm) pull(l *link) {
 	}
 	if l.remote() { // each lane stands idle for a round trip, unless its next piece has been asked for
 		window += f.lanes * size
-		if s.advice.Short() && !s.flow.Congested() { // it is over before a window could grow
-			window = max(window, min(8*size, shortWindow))
-		}
 	} else if f.lanes > 0 {
 		window = max(window, (f.lanes+1)*size)
 	}

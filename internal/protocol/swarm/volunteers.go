@@ -79,31 +79,37 @@ func (s *Swarm) tellVolunteers(l *link) {
 	}
 }
 
-// amongVolunteers puts a ring's best importers for a short job first: one that is linked already, and then the volunteers, which are known to have begun.
+// amongVolunteers puts a ring's best importers for a short job first: one that is linked already, then the volunteers, and then others that are known to have begun.
 // Each call to a member that has not costs a few long round trips, and so does each change of importer.
 func (s *Swarm) amongVolunteers(r ring) ring {
 	if !r.exports || s.volunteers.count == 0 || s.now > s.patience || !s.advice.Short() {
 		return r
 	}
-	var linked, begun, rest []int
+	var linked, volunteers, begun, rest []int
 	for _, peer := range r.peers {
 		switch c := &s.contacts[peer]; {
 		case c.out != nil && c.out.offers.exporting:
 			linked = append(linked, peer)
 		case s.Volunteered(peer):
+			volunteers = append(volunteers, peer)
+		case s.Heard(peer):
 			begun = append(begun, peer)
 		default:
 			rest = append(rest, peer)
 		}
 	}
-	return ring{peers: slices.Concat(linked, begun, rest), exports: true}
+	return ring{peers: slices.Concat(linked, volunteers, begun, rest), exports: true}
 }
 
-// bypassImporters has a few of a site's nodes fetch from abroad what a short job has waited a round for. Its importer may have frozen.
+// bypassImporters has a few of a site's nodes fetch from abroad what a short job has waited a round for, or what
+// a finished node has. The piece's importer may have frozen, or the whole site may have begun late.
 func (s *Swarm) bypassImporters() {
+	if s.view.Complete() {
+		return
+	}
 	round := s.advice.Round()
 	for _, l := range s.links {
-		if round == 0 || !l.remote() || !l.greeted || !s.heeds(l) {
+		if round == 0 && !(l.finished && s.advice.Short()) || !l.remote() || !l.greeted || !s.heeds(l) {
 			continue
 		}
 		s.widen(l)
