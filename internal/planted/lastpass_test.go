@@ -30,6 +30,8 @@ var inTheDiskPath = []mutant{
 		"recipe.TestChangedBlocksGiveThePartOfTheWholePieceOrNone", "is not the disk's"},
 	{"a neighbour's edge goes unchecked", "readback/inspect.go", "before.tail != tailBefore", "tailBefore == 0",
 		"readback.TestAWriteThatDamagesTheEdgeOfACheckedNeighbourIsFound", "were found wrong"},
+	{"the wait for the fleet is no rest", "readback/follow.go", "	f.rest()\n	f.unseen(f.download)\n", "	f.unseen(f.download)\n",
+		"readback.TestAPassThatRunsOutWhileTheFleetGathersDoesNotGoInCircles", "were found wrong"},
 	{"a read-ahead ignores the change time", "readback/ahead.go", "if mark != 0 {", "if true {",
 		"readback.TestAReadAheadStandsOnlyForAFileThatIsAsItWasRead", "were found wrong"},
 	{"a read-ahead ignores the mark", "readback/ahead.go", "a.seed+uint64(mark)", "a.seed",

@@ -74,10 +74,20 @@ func (n *earlyNight) begin(linked bool) {
 	<-n.history.ahead.ended
 }
 
-// A stall is a download that ends once the checker has asked so often for more.
-type stall struct{ rounds int }
+// A stall is a download that gets under way at once, and ends when the checker has asked so often for more.
+type stall struct {
+	rounds int
+	asked  bool
+}
 
-func (s *stall) Remaining() int64         { return 1 }
+func (s *stall) Remaining() int64 {
+	if !s.asked {
+		s.asked = true
+		return LargeFile
+	}
+	return 1
+}
+
 func (s *stall) Hurry()                   { s.rounds-- }
 func (s *stall) Seen(int)                 {}
 func (s *stall) Pause(time.Duration) bool { return s.rounds > 0 }

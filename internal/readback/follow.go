@@ -72,21 +72,12 @@ func (c *Checker) Follow(ctx context.Context, d Download, overlap bool) {
 	}
 	for wait := time.Duration(0); f.goesOn(wait); wait = pause {
 		f.overlookGathering()
-		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= f.reach() && !f.overlap() {
+		if remaining := f.ask(); 0 < remaining && remaining <= f.startAt && float64(remaining)*f.ratio() <= float64(f.total) && !f.overlap() {
 			return
 		} else if f.stalled() {
 			f.readUnseen()
 		}
 	}
-}
-
-// reach is the most that a pass may expect to read before the download ends, and still begin. With small files both keep
-// the processors busy, so the download slows down to about half of the speed that it has had alone.
-func (f *follower) reach() float64 {
-	if f.hasSmallFiles() {
-		return float64(f.total) / 2
-	}
-	return float64(f.total)
 }
 
 // goesOn waits for so long, and reports whether the download is still under way.
@@ -148,8 +139,10 @@ func (f *follower) overlap() (ended bool) {
 		if spans > 0 {
 			continue
 		}
-		f.download.Hurry()
-		if f.mayRest() {
+		if f.download.Hurry(); f.gathers() && f.History.Fresh == 0 {
+			f.awaitDownload()
+			return true
+		} else if f.mayRest() {
 			f.rest()
 			if f.unseen(f.download); !f.goesOn(shortPause) {
 				return true
@@ -253,9 +246,34 @@ func (f *follower) pays(a *attempt) bool {
 // overlookGathering leaves the time before the download gets under way out of its speed. A fleet takes seconds to link up and to
 // spread the seal's table, which says nothing of the speed to come, and the disk has nothing else to do meanwhile.
 func (f *follower) overlookGathering() {
-	if now := f.History.clock.now(); f.first.remaining-f.ask() < f.total/256 && now-f.first.at < longStall {
+	if f.gathers() {
+		now := f.History.clock.now()
 		f.older.at, f.newer.at = now, now
 	}
+}
+
+// gathers reports whether the download has yet to get under way, and may soon.
+func (f *follower) gathers() bool {
+	return f.ask() > f.underWay() && f.History.clock.now()-f.first.at < longStall
+}
+
+// underWay is the most that remains of a download that has got under way.
+func (f *follower) underWay() int64 {
+	return f.first.remaining - min(f.total/256, f.first.remaining/2+1)
+}
+
+// awaitDownload is for a pass that has read all the bytes that the run keeps, before any others have come. Nothing says when they will, so it
+// rests until then, and reads nothing again. If that is longer than such a pass may rest, its checks lapse, and the next pass repeats them once.
+func (f *follower) awaitDownload() {
+	for read, _ := f.counts(); read.readers > 0; read, _ = f.counts() {
+		<-f.readOne
+	}
+	f.mu.Lock()
+	f.keptIn = f.passes
+	f.mu.Unlock()
+	f.rest()
+	f.unseen(f.download)
+	f.startAt, f.pace = f.underWay(), speed{}
 }
 
 // ratio returns how many bytes a pass reads for each that comes, by the recent speed of the download. It is zero before the first pass.

@@ -176,6 +176,40 @@ func TestAPassGoesOnWhileTheFleetGathers(t *testing.T) {
 	}
 }
 
+// A short pass has read all that is in place long before the seal's table has crossed the fleet.
+func TestAPassThatRunsOutWhileTheFleetGathersDoesNotGoInCircles(t *testing.T) {
+	for name, c := range map[string]struct {
+		wait   time.Duration // from when the pass has run out
+		copies float64
+		wrong  []int
+	}{
+		"a short wait": {longestRest / 2, 1, nil},
+		"a long wait":  {2 * longestRest, 1.75, []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDownload(t)
+			most := len(d.left) * 3 / 4
+			d.fill(d.left[:most])
+			d.sync()
+			gathered, evenly := time.Hour, d.evenly(0.001)
+			d.left, d.cost = d.left[most:], d.cost/100
+			d.arrival = func(before int) time.Duration { return gathered + evenly(before) }
+			d.caughtUp = sync.OnceFunc(func() {
+				gathered = time.Duration(d.now.Load()) + c.wait
+				d.rot(0, 1000)
+			})
+			var wrong []int
+			d.Found = func(found []int) { wrong = append(wrong, found...) }
+			if d.Follow(t.Context(), d, true); d.Missing() > 0 {
+				t.Fatal("the download has not ended")
+			} else if wrong = append(wrong, d.finish(false)...); !slices.Equal(slices.Compact(wrong), c.wrong) || d.copies() > 1.15*c.copies {
+				t.Errorf("%.2f copies were read, and %v were found wrong", d.copies(), wrong)
+			}
+		})
+	}
+}
+
 func TestTheCheckAtTheStartOfARunOutlastsOnlyAShortRest(t *testing.T) {
 	t.Parallel()
 	for rest, want := range map[time.Duration][]int{longestRest - 1: nil, longestRest: {0}} {
