@@ -50,7 +50,8 @@ func (t *target) openShelf(job shelfState) {
 	t.shelf.mu.Lock()
 	defer t.shelf.mu.Unlock()
 	if t.shelf.job = job; t.working != (version{}) {
-		t.shelf.owner = &target{agent: t.agent, release: t.release, placed: placed{working: t.working, preparing: t.preparing, policy: t.policy, inherited: t.inherited}}
+		release := &observation{named: t.release.named} // without its list of files, since the owner stays through the next job's import
+		t.shelf.owner = &target{agent: t.agent, release: release, placed: placed{working: t.working, preparing: t.preparing, policy: t.policy, inherited: t.inherited}}
 	}
 	t.Room.update(t.agent, func(self *tenant) { self.busy = false })
 }

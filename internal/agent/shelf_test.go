@@ -1,0 +1,24 @@
+package agent
+
+import (
+	"runtime"
+	"testing"
+	"weak"
+
+	"mete/internal/dataset"
+	"mete/internal/resolve"
+)
+
+func TestAShelfKeepsNoListOfFilesAlive(t *testing.T) {
+	t.Parallel()
+	a, files := &agent{Config: Config{Room: new(Room)}}, make([]dataset.File, 100)
+	list := weak.Make(&files[0])
+	release := &observation{listing: resolve.Listing{Files: dataset.ListOf(files)}, named: namedRelease{other: "next"}}
+	(&target{agent: a, release: release, placed: placed{working: version{serial: 1}}}).openShelf(jobStopped)
+	if runtime.GC(); list.Value() != nil {
+		t.Error("the last job's list is still in memory")
+	}
+	if other := a.shelf.owner.release.named.other; other != "next" {
+		t.Errorf("the release that must not be pruned is %q", other)
+	}
+}
