@@ -92,7 +92,7 @@ func Receive(conn io.ReadWriter, mine *Tags, takes func(Flags) bool) (page int, 
 	common := int(min(int64(h.Count), int64(len(mine.each)/tagSize)))
 	page, _ = mine.firstOther(bytes.NewReader(h.First[:]), 0, min(common, headTags)) // which cannot fail
 	wanted := page == None && h.All != mine.all && common > headTags
-	if err := binary.Write(conn, binary.BigEndian, wanted); err != nil {
+	if err = binary.Write(conn, binary.BigEndian, wanted); err != nil {
 		return None, h.Flags, err
 	} else if wanted {
 		page, err = mine.firstOther(bufio.NewReader(conn), headTags, common)

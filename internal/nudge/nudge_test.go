@@ -42,3 +42,18 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestANotificationThatIsCutOffIsAnError(t *testing.T) {
+	var said bytes.Buffer
+	Send(struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader([]byte{1}), &said}, tagsOf("abcdefx"), Started)
+	said.Truncate(said.Len() - 1)
+	if _, _, err := Receive(struct {
+		io.Reader
+		io.Writer
+	}{&said, io.Discard}, tagsOf("abcdefg"), nil); err == nil {
+		t.Error("it passes for one that shows no difference")
+	}
+}
