@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	spoolPage  = 1 << 20
-	spoolPages = 2 // stay in memory, which is enough for about 1.5 GB of data, or 65,000 small files
+	spoolPage  = 64 << 10
+	spoolPages = 2 // stay in memory, which is enough for about 100 MB of data, or 4,000 small files. Each dataset of an agent has a spool
 	sizeBits   = 24
 	checkBytes = 8
 )

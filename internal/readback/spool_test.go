@@ -12,7 +12,7 @@ func TestTheSpoolKeepsRecordsInBoundedMemory(t *testing.T) {
 	for folder, spills := range map[string]bool{t.TempDir(): true, filepath.Join(t.TempDir(), "missing"): false} {
 		s := &spool{folder: folder}
 		defer s.close()
-		places := make([]place, 2*spoolPages*spoolPage/1000)
+		places := make([]place, 4000)
 		for n := range places {
 			places[n] = s.put(record(n))
 		}
