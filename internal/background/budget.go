@@ -33,6 +33,21 @@ func TakeBuffer(bytes int, needed bool) bool {
 // ReturnBuffer undoes TakeBuffer.
 func ReturnBuffer(bytes int) { buffered.Add(-int64(bytes)) }
 
+// passPool is what the passes over whole copies take together, which is enough for two at full speed.
+const passPool = 36 << 20
+
+var inPasses atomic.Int64
+
+// TakePassBuffers returns how many of the buffers that a pass wants it may have. Two are never refused.
+func TakePassBuffers(wanted, size int) (count int, giveBack func()) {
+	count = wanted
+	if over := inPasses.Add(int64(wanted*size)) - passPool; over > 0 && mostMapped.Load() != nil {
+		count = max(wanted-int((over+int64(size)-1)/int64(size)), min(wanted, 2))
+		inPasses.Add(int64((count - wanted) * size))
+	}
+	return count, func() { inPasses.Add(-int64(count * size)) }
+}
+
 // Overdrawn reports whether caches should give back some of the memory that Mapped counts.
 func Overdrawn() bool {
 	most := mostMapped.Load()

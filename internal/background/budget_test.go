@@ -37,3 +37,15 @@ func TestLargeBuffersKeepTheLimitShortOfThePromise(t *testing.T) {
 		}
 	}
 }
+
+func TestPassesShareOnePool(t *testing.T) {
+	const wanted, size = 16, 1 << 20
+	defer mostMapped.Store(mostMapped.Swap(new(int64(0))))
+	for n, want := range []int{wanted, wanted, passPool/size - 2*wanted, 2, 2} {
+		count, giveBack := TakePassBuffers(wanted, size)
+		defer giveBack()
+		if count != want {
+			t.Errorf("pass %d gets %d buffers, and not %d", n, count, want)
+		}
+	}
+}

@@ -86,6 +86,18 @@ const (
 	usualPercent, mostPercent = 100, 800
 )
 
+type heapSize struct{ live, overhead uint64 }
+
+// lastHeap is nil in a process that has no LimitHeap.
+var lastHeap atomic.Pointer[heapSize]
+
+// setLimit fits the runtime's limit to the last collections, and to what is mapped now.
+func setLimit() {
+	if h := lastHeap.Load(); h != nil && !unlimited.Load() {
+		debug.SetMemoryLimit(int64(limitFor(h.live, h.overhead, uint64(mostFiles.Load()))))
+	}
+}
+
 type heapWatch struct {
 	recent  []uint64  // the live heaps
 	last    time.Time // when the last collection ended
@@ -118,7 +130,8 @@ func (w *heapWatch) afterCycle() {
 		overhead -= s.Value.Uint64()
 	}
 	w.recent = append(w.recent[max(len(w.recent)+1-recentCycles, 0):], live)
-	debug.SetMemoryLimit(int64(limitFor(slices.Min(w.recent), overhead, uint64(mostFiles.Load()))))
+	lastHeap.Store(&heapSize{slices.Min(w.recent), overhead})
+	setLimit()
 	mostMapped.Store(new(cacheRoom(slices.Min(w.recent), overhead, uint64(mostFiles.Load()))))
 	runtime.AddCleanup(new(*byte), (*heapWatch).afterCycle, w) // which runs after the next collection
 }

@@ -6,6 +6,8 @@ var mapped atomic.Int64
 
 // Mapped counts bytes that this process has mapped outside Go's heap, or with a negative number, unmapped. LimitHeap leaves room for them.
 func Mapped(bytes int) {
-	mapped.Add(int64(bytes))
+	if mapped.Add(int64(bytes)); bytes > 0 { // several jobs may map theirs before the next collection
+		setLimit()
+	}
 	MakeRoom(bytes)
 }
