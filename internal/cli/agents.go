@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/agent"
 	"mete/internal/backoff"
+	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/source"
@@ -56,6 +57,7 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 	if len(agents) == 1 {
 		return agent.Run(ctx, agents[0])
 	}
+	defer dataset.ExpectLists(len(agents) - 1)()
 	var all sync.WaitGroup
 	room := &agent.Room{Agents: len(agents)}
 	for _, cfg := range agents {

@@ -40,6 +40,14 @@ const (
 	spareFiles = 40_000
 )
 
+var expectedLists atomic.Int64
+
+// ExpectLists says that the process holds the lists of so many more datasets, until done is called. They may all be made before any has a job.
+func ExpectLists(more int) (done func()) {
+	expectedLists.Add(int64(more))
+	return func() { expectedLists.Add(-int64(more)) }
+}
+
 // needsPacking reports whether a new list of so many files is to be packed. It leaves room for the last night's, but not for many datasets.
 func needsPacking(count int) bool {
 	if count < shortList || count >= alwaysPacked {
@@ -49,7 +57,7 @@ func needsPacking(count int) bool {
 	for _, list := range Shared() {
 		others += len(list.plain)
 	}
-	return others > max(count+count/2, spareFiles)
+	return max(others, count*int(expectedLists.Load())) > max(count+count/2, spareFiles)
 }
 
 const (
