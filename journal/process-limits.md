@@ -39,7 +39,7 @@ The guess was that too many syncs ran at once. That was the smaller part: with 3
 | Peak MiB, first night and 1% changed | Before | After |
 |---|--:|--:|
 | 30 datasets of 12,000 files, in folders | 334 | FOLDERS |
-| The same from a vault over HTTP; "before" has the first four changes | 304, 433 | HTTP |
+| The same from a vault over HTTP; "before" has the first four changes | 304, 433 | 216, 241 |
 | Three agents, 30 datasets of 2,000 files, each agent with other priorities | 291, 408 | 213, 215 |
 
 The last row's fleet read 67,426 chunks on its first night, beside 68,598 before, and the data has 66,000. So waiting for memory made no node look dead.
