@@ -38,7 +38,7 @@ The guess was that too many syncs ran at once. That was the smaller part: with 3
 
 | Peak MiB, first night and 1% changed | Before | After |
 |---|--:|--:|
-| 30 datasets of 12,000 files, in folders | 334 | FOLDERS |
+| 30 datasets of 12,000 files, in folders | 334 | 203 |
 | The same from a vault over HTTP; "before" has the first four changes | 304, 433 | 216, 241 |
 | Three agents, 30 datasets of 2,000 files, each agent with other priorities | 291, 408 | 213, 215 |
 
