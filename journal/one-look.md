@@ -1,0 +1,69 @@
+# One look at each unchanged file
+
+## The problem
+
+On 454b74cf a sealed later night of 100,000 small files, of which 1% were new, made 23 system calls for each file. Twelve were `statx`.
+It took 200 µs of processor for each file, and 10.9 s on a disk that was no limit. The job started after 3.6 s.
+
+The figures here are of one agent with `--hard-links` and `mete vault`, on four busy cores. Calls were counted with `strace` and with `perf` on
+`raw_syscalls:sys_enter`. A time for one function is from `perf record -g`, before and after the change, and is good to about a fifth.
+
+The first guess was that the looks were the cost. **That was wrong.** A `statx` takes 2.3 µs, so all twelve were a seventh of the time.
+No function had over 5% by itself. And the longest step was not on the disk at all: the agent listed the vault, twice, to learn its modes.
+
+## The rule
+
+A step looks at a file only if it needs to know something that may have changed since the last look. For an unchanged, linked file the store makes three:
+
+| Look | When | What it guards |
+|---|---|---|
+| At the twin's link | When the twin becomes the stage | It is the inode that the receipt has for this name, with the size and time that the job wants. That stands for the import's look at the last copy. |
+| At the staged name | In the survey before the move | Losses, strays, clashes of case, and times |
+| At the last copy's name | Under the lock of the overrides | The operator's latest `chmod`, and a file that has been put in the place of the shared one |
+
+The read-back has its own: a stamp before the read, the kernel's word on direct reads, and a sweep on each side of the move.
+`TestALaterSyncLooksAtAnUnchangedFileOnlyThreeTimes` holds the count, and `BenchmarkLaterSync` in `store` the time.
+
+## What each change gained
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| The modes are learnt in one walk, for which the vault opens no file | 100,000 files, the time of that listing | 5.5 s | 1.1 s |
+| The import stops at the newest copy that has the whole file, and reads no other copy's list | 10,060 files, `importFile` without the next row | 210 ms | 70 ms |
+| The index of facts codes a file as its difference from the job's, and reads its temporary file by blocks | The same, `Index.Of` | 31 ms | 12 ms |
+| A compaction uses the import's census of the base | The same, the compaction with its decoding | 45 ms | under 10 ms |
+| Publish takes the folders from the list, and the import no longer walks the stage | The same, reading folders | 25 ms | 12 ms |
+| Two tables of names are compared in step | The same, `keep` | 69 ms | 35 ms |
+| The switch does not write the last version's grants again | Each night | 1 `syncfs`, 2 other syncs, 25 bytes a file | none |
+| A batch opens its files for direct reads at once | Calls for each file that is read back | 5 | 3 |
+| Our vault's entries are read without package json | Parsing, for each entry | 6.5 µs | 1.6 µs |
+
+With no seal the last row counts twice, as there are two walks. Such a night also tested each version with a regular expression, twice, at 2.7 µs a time.
+
+| The whole night | 454b74cf | With these changes |
+|---|--:|--:|
+| 100,000 files: the job starts after | 3.6 s | 1.5 s |
+| 100,000 files: the switch | 10.9 s | 4.2 s |
+| 100,000 files: processor for each | 200 µs | 100 µs |
+| 10,060 files and 300 MB under `--fresh`: the job starts after | 0.42 s | 0.25 s |
+| The same: processor until the switch | 1.5 s | 1.1 s |
+
+The first three rows are from before the census, the switch's table and the batch. The twin was not quite finished in their run of 454b74cf, which cost it about 15 µs a file.
+
+## What was not done, and why
+
+- **Merging the survey's look with the one at the last copy.** A change time that still matches the receipt shows that no name of the inode has gone. It does not show
+  that the folder above it is the same, and it rests on the clock's grain. The gain would be 3 µs a file, and a slip would open a file that the operator has closed.
+- **Making the pruned version the next twin.** It has nearly all the links already. But a reader may still have its working folder there, and would see the next job's writes.
+- **Taking the write bits off new files while idle.** That would save the night a hundredth of its files' inodes and one table. It would also make a file read-only before two versions share it.
+- **Starting the twin later,** to leave the disk to neighbours. A night that follows soon would then have none.
+
+## What stands in the way
+
+- **The profile is flat.** Of the 1.1 s for 10,060 files, the read-back's marks and sweeps take 0.25, the import 0.2, the list and its hashes 0.12, publishing and the switch 0.17,
+  and the collector and the scheduler 0.15. Half a second would need a night whose work grows with the change and not with the tree. The job's record, the receipt
+  and the grants are each written whole, and the facts are judged for every file.
+- **A night syncs about 95 times,** 44 of them before the job starts. About half commit nothing. Five are `syncfs`, which also wait for the neighbours' writes on a shared disk.
+- **With no seal, the two walks of the listing decide.** `mete vault` on tmpfs takes 50 µs for each entry, since it must open and mark a file to vouch for its version.
+- **Without `--hard-links`** no file is shared, so Publish and the switch each read the access of every file in both copies. That is eight calls a file.
+- **From 128,000 files the list is packed,** and a file then takes 140 µs in place of 100. That is one step, and was measured at 200,000 files.
