@@ -50,6 +50,10 @@ With no seal the last row counts twice, as there are two walks. Such a night als
 
 The first three rows are from before the census, the switch's table and the batch. The twin was not quite finished in their run of 454b74cf, which cost it about 15 µs a file.
 
+On a disk of 125 MB/s and 3,000 operations a second, the night took 11.7 s on 454b74cf, and takes 9.5 s with these changes and the read-ahead. Each is one run of one agent.
+It moves 905 MB, which takes 7.2 s, where the copy alone would take 6. The rest is the list before the read-ahead begins, and about a second after the last read.
+The twin of that tree takes 35 s to build, at a tenth of a core. A rig that waits only for the agent to seem quiet starts the night without half of it, as the run of 454b74cf did.
+
 ## What was not done, and why
 
 - **Merging the survey's look with the one at the last copy.** A change time that still matches the receipt shows that no name of the inode has gone. It does not show
