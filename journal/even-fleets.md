@@ -133,3 +133,33 @@ because it also marks the facts final, and memory rises from 25 to 44 MiB after 
 
 Uneven seeds 9101081 and 9107780 passed their limits with one honest peer unfinished. Those peers' links had slowed to 329 and 270 bytes a second. With ten times the limit both nights keep every promise,
 and end after 127 and 45 minutes, where the links allow about 13. So they are slow and not stuck, like seed 7301208. Where the time goes was not traced, and both still miss their drawn limits.
+
+## The losses against a45b5564, looked at again
+
+These ran on 32 quiet cores. `thousand` ran once for each build, and e4c7020e ran first, when the machine's memory was cold.
+
+| | a45b5564 | e4c7020e | 454b74cf | 7c9d9b51 |
+|---|--:|--:|--:|--:|
+| `thousand`: seconds; core-seconds per GB; MiB | 102; 64; 33, from above | 115; 81; 44 | | 99; 62; 40 |
+| `line-rate`: the median and range of nine runs, in seconds | 3.26, 3.14 to 3.42 | 3.29, 3.22 to 3.52 | 3.47, 3.29 to 3.70 | 3.43, 3.39 to 3.58 |
+| Draws 9401, 9402, 9405 and 9434 with a floor of 5 s: floors | | 1.73, 1.21, 1.27, 1.10 | | 1.45, 1.17, 1.35, 1.09 |
+
+The bills were the same to within 0.01 copies.
+
+**Processor time and memory.** Sixteen peers with 20,000 pieces of 2 kB show the loss of `thousand` on four cores. They used 49.3 core-seconds per GB against 42.0 for a45b5564, and 40 MiB against 33. Three faults were mended together, which gave 45.7 against 40.3, and 39 MiB.
+
+| Fault | Its part of the profile |
+|---|--:|
+| Each write to the log of facts listed a folder, to find a path that only the first write needs | 2.3% of the time |
+| Each hash of a read allocated a whole BLAKE3 hasher | 0.5% of the time, and 27 of 160 MB allocated |
+| Compaction grew a large file's list of facts by doubling and copied it twice, and the log made a new buffer for each write | About 10 of the 50 MB that are allocated after the last piece |
+
+What is left is spread thin. The facts take 3% of the time, and the swarm and the store each 1.5% more than they did. Memory still peaks after the last piece, when compaction holds all of a file's facts at once, and the read-back its lists of pieces.
+
+**`line-rate` is 4 to 6% slower, and we have not found why.** The two profiles agree function by function, and processor time differs by 3% at most. About half of the loss is in the first 0.6 s, when the links ramp up more slowly.
+The read-back makes a first trial then, but to put it off until a quarter had come changed nothing (3.39 to 3.46 s), and nor did switching off the limit on the intake (3.39 to 3.45 s).
+Jobs of 100 MB take the same time with e4c7020e and later builds, so it is no fixed delay. The builds did not take turns on one set of disks, so the set-up may account for part of the difference.
+
+**Draw 9412 is slow for a reason of its own.** It took 1.51 and 2.13 floors on idle cores, 2.28 on busy ones, and 1.79 with e4c7020e. Of its 55 members 19 are ten times as fast as the rest.
+In the run that we read, 18 of those were done after 12 s. The other held 19% after 10 s, which is the pace of the slow members, and 72% after 15 s. It seems to have had only slow neighbours until then. That was not mended.
+Draw 9416 was not run again. It has five members, and would take 2 floors if they read equal shares, so its time depends on how soon the slow ones hand their reads on.

@@ -115,6 +115,7 @@ The goal of 2 floors is missed. A floor is 83 s. The vault's throttle alone take
 Every piece waits for the slowest of about 105 readers, and on this machine each process has a twenty-fifth of a core. An honest member spends 33% of its time on gossip, half of that on signatures, and 2% on surveys, which were 8%.
 The liars take a quarter of the machine, for surveys and visits. The last 15% of the pieces take 105 s, although few new claims are signed then, and members differ by 700 in the pieces that they have quorums for.
 So some claims reach some members very late. We did not find out why. The pacing of signers and the one-minute wait for a note that was asked for are the first things to look at.
+Both guesses were wrong; [short quorums](short-quorums.md) has the causes.
 
 Processor time alone keeps this machine from the goal. The 500 honest members need 9.7 core-seconds each and the liars a quarter of the machine, which is 200 s on 32 cores, or 2.4 floors.
 In the simulator, where processors are free, the same kind of night took 1.51 floors with 200 members (`mete-lab sim --night forgers --rule quorum --peers 200`).
