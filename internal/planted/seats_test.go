@@ -13,7 +13,7 @@ var inSeats = []mutant{
 	{"nobody picks", "protocol/poll/read.go", "p.budget.Pick(p.rand.IntN)", "",
 		"sim.TestTheHalvingRuleAloneFinishesAJob", "never finished"},
 	{"a dead member keeps its seat", "protocol/seat/seat.go", "len(abandoned) > 0 && ", "len(abandoned) < 0 && ",
-		"sim.TestFollowersTakeTheSeatsOfMembersThatDie", "it took"},
+		"sim.TestFollowersTakeTheSeatsOfMembersThatDie", "never finished"},
 	{"a silent partner counts as gone", "protocol/leave/seated.go", "p.refusals++; !refused", "p.refusals++; false",
 		"sim.TestMembersWaitForOneThatIsPausedButNotForOneThatHasGone", "not all finished"},
 }
