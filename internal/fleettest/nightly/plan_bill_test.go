@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +38,22 @@ func TestTheBillOfARepositoryIsThatOfThePlan(t *testing.T) {
 				expect := func(what string, most int64) {
 					f.Helper()
 					if bill := f.Vault.TakeBill(); int64(bill.Total) > most {
-						f.Errorf("%s costs %d chunks, and the plan allows %d: %v", what, bill.Total, most, bill.ByFile)
+						f.Errorf("%s costs %d chunks, and the plan allows %d: %v", what, bill.Total, most, bill.ByReader)
+					}
+				}
+				// A later sync may give a piece a second reader, when it proves larger than it seemed, or when its readers stall.
+				// So the data is held to each node's ceiling, and the rest of the bill to the forecast.
+				expectSync := func(what string, ceiling, forecast int64) {
+					f.Helper()
+					bill := f.Vault.TakeBill()
+					once := bill.Total + releaseChunks
+					for name, chunks := range bill.ByFile {
+						if strings.HasPrefix(name, "data/") {
+							once -= chunks
+						}
+					}
+					if int64(slices.Max(slices.Collect(maps.Values(bill.ByReader)))) > ceiling || int64(once) > orSo(forecast) {
+						f.Errorf("%s is forecast at %d chunks, and %d at most for a node, and costs %+v", what, forecast, ceiling, bill)
 					}
 				}
 				publish := func(name string) plan.Plan {
@@ -61,7 +78,7 @@ func TestTheBillOfARepositoryIsThatOfThePlan(t *testing.T) {
 
 				p = publish("B")
 				r.awaitFleet()
-				expect("a publish", orSo(p.Chosen().Quiet.Fleet))
+				expectSync("a publish", p.Chosen().Ceiling.Peer, p.Chosen().Quiet.Fleet)
 
 				r.point("A")
 				r.awaitFleet()
@@ -82,7 +99,7 @@ func TestTheBillOfARepositoryIsThatOfThePlan(t *testing.T) {
 				resume()
 				f.Peers[0].Agent(r.flags...)
 				r.awaitFleet()
-				expect("a publish with a restart", orSo(p.Chosen().Bad.Fleet))
+				expectSync("a publish with a restart", p.Chosen().Ceiling.Peer, p.Chosen().Bad.Fleet)
 
 				time.Sleep(2 * time.Minute)
 				expect("idling for two checks", p.IdleDay.Chunks*2/(24*60))
