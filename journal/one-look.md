@@ -69,5 +69,6 @@ The twin of that tree takes 35 s to build, at a tenth of a core. A rig that wait
   and the grants are each written whole, and the facts are judged for every file.
 - **A night syncs about 95 times,** 44 of them before the job starts. About half commit nothing. Five are `syncfs`, which also wait for the neighbours' writes on a shared disk.
 - **With no seal, the two walks of the listing decide.** `mete vault` on tmpfs takes 50 µs for each entry, since it must open and mark a file to vouch for its version.
+  On the slow disk that night takes 13.9 s for one agent, and reads 1,095 MB. By the profile, the 250 MB more are the unchanged files of each changed pack, which are read to hash the pack.
 - **Without `--hard-links`** no file is shared, so Publish and the switch each read the access of every file in both copies. That is eight calls a file.
-- **From 128,000 files the list is packed,** and a file then takes 140 µs in place of 100. That is one step, and was measured at 200,000 files.
+- **From 128,000 files the list is packed,** and a file then takes 140 µs in place of 100. That is one step, and was measured at 200,000 files. A million were not run.
