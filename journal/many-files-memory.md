@@ -133,6 +133,8 @@ Moving the grants to a temporary file was rejected. A lost page of a receipt onl
 
 ## The rules in detail
 
+Long lists have since been [packed](packed-list.md). That replaced the one array and the shared strings below.
+
 ### Memory
 
 [The manual](../docs/limits.md#memory) has the current peaks. A job of over a million pieces, or about 8 TB, may also pass 256 MiB.
