@@ -37,6 +37,7 @@ The figures are for a release of 500,000 files.
 
 **What failed.** The last row did. Packing every list from 8,192 files on was dropped too: unpacking took over 2 s of a night of 100,000 files, which makes some fifty passes over the list.
 So a lone list is packed only from 131,072 files on, and a shorter one only beside other datasets.
+Giving packed lists the room for garbage that slices get, with a collection before each large table, raised the first night to 224 MiB and left the later one at 245, in one run. It was dropped.
 
 **Time.** These are medians of three alternating runs of a sealed agent on eight quiet cores, before and after the commit that packs.
 

@@ -7,6 +7,6 @@
 **Cause.** The list of files took 290 bytes for each, an agent had two arrays at once, and copies of the policy kept the seal's table.
 
 **Fix, in part.** Long lists are [packed](../packed-list.md). Half a million files now take about 200 MiB on a first night, and 237 to 261 on a later one.
-One such run in nine passed 256. A million take 254 and 480. So the bug stays open.
+Of twelve later nights of agents, two passed 256, both with a release. A million take 254 and 480. So the bug stays open.
 
 **Tests.** `TestTwoJobsOfHalfAMillionFilesFitIn85MiB` and `TestAShelfKeepsNoListOfFilesAlive` pass. `TestTheLargestTreesJobFitsIn256MiB` is still expected to fail.
