@@ -40,6 +40,8 @@ type crew struct {
 	weighed bool  // this peer has seen whether the crew needs it
 
 	known  int           // volunteers, when last counted
+	grew   time.Duration // when that last rose
+	met    bool          // they are from regions that have most of the fleet
 	formed time.Duration // when they became enough, or never
 	firm   bool          // that was crewSettles ago
 
@@ -124,12 +126,13 @@ func (a *Advisor) updateCrew() {
 	if a.hands == 0 || a.job.Rule.Signed() || a.View.Complete() {
 		return
 	}
-	count := a.Swarm.Volunteers()
+	a.countVolunteers()
 	if !a.job.Seats && (a.started || a.Swarm.Briefed()) && !a.Swarm.Volunteered(a.self) {
 		// A member with much to fetch reads its part in any case. It says so only if there is a crew that would pass it over.
-		if a.hasCrew() && (!a.enough(count) || !a.weighed && count < a.hands) || !a.hasCrew() && count > 0 {
+		needed := !a.enough(a.known) || !a.weighed && a.known < a.hands || !a.met && !a.Swarm.VolunteersNear()
+		if a.hasCrew() && needed || !a.hasCrew() && a.known > 0 {
 			a.Swarm.Volunteer()
-			count++
+			a.countVolunteers()
 		}
 		a.weighed = true
 	}
@@ -137,15 +140,28 @@ func (a *Advisor) updateCrew() {
 		return
 	}
 	formed, firm := a.formed, a.firm
-	if !a.enough(count) {
+	if !(a.enough(a.known) && a.met) && !a.noMoreVolunteers() {
 		a.formed = never
-	} else if formed == never && count != a.known && a.Swarm.VolunteersMet() {
+	} else if formed == never {
 		a.formed = a.now
 	}
 	a.firm = a.formed != never && a.now-a.formed >= max(crewSettles, a.lag)
-	if a.known = count; a.formed != formed || a.firm != firm {
+	if a.formed != formed || a.firm != firm {
 		a.stale, a.pressing = true, true
 	}
+}
+
+func (a *Advisor) countVolunteers() {
+	if count := a.Swarm.Volunteers(); count != a.known {
+		a.known, a.grew, a.met = count, a.now, a.Swarm.VolunteersMet()
+	}
+}
+
+// noMoreVolunteers reports whether most of the fleet has begun, and has seen no need to join a crew that this peer finds short.
+// Members that lack less want fewer readers, and they would otherwise be waited for.
+func (a *Advisor) noMoreVolunteers() bool {
+	most := a.job.Peers / 2
+	return !a.job.Seats && len(a.arrivals) > most && a.now-max(a.arrivals[most], a.grew) >= max(leastRound, a.lag)
 }
 
 // leavesOut reports whether this peer does not count on a member to read a piece, in a short job.

@@ -50,6 +50,16 @@ func (s *Swarm) VolunteersMet() bool {
 	return 2*members > s.job.Peers
 }
 
+// VolunteersNear reports whether this member's region has a known volunteer.
+func (s *Swarm) VolunteersNear() bool {
+	for peer := range s.volunteers.members.All() {
+		if s.members[peer].Region == s.members[s.self].Region {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Swarm) countVolunteers() {
 	if count := s.volunteers.members.Count(0, s.job.Peers); count > s.volunteers.count {
 		s.volunteers.count, s.news = count, true
