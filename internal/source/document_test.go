@@ -73,18 +73,28 @@ func TestAPolledDocumentCostsLittleAndMissesNoChange(t *testing.T) {
 		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(fmt.Append(nil, text))))
 	}
 	timed := func(w http.ResponseWriter, _, mtime int64) { AsNginx(w, 1, mtime) }
+	gateway := func(w http.ResponseWriter, _, mtime int64) { // which keeps the ETag of the first upload
+		hashed(w, 0, 0)
+		w.Header().Set("X-Amz-Request-Id", "1")
+		w.Header().Set("Last-Modified", HttpTime(mtime))
+	}
+	omitted := map[string][]string{"a gateway, no time in a 304": {"Last-Modified"}, "a gateway, a bare 304": {"ETag", "Last-Modified"}, "a hash, a bare 304": {"ETag"}}
 	for name, c := range map[string]struct {
 		describe   func(w http.ResponseWriter, text, mtime int64)
 		conditions bool // the server heeds If-None-Match
 		idle       int64
 	}{
-		"a hash":                  {hashed, true, 0},
-		"a hash, no conditions":   {hashed, false, 1},
-		"nginx":                   {timed, true, 1},
-		"nginx, no conditions":    {timed, false, 2},
-		"a time alone":            {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("Last-Modified", HttpTime(mtime)) }, false, 1},
-		"a counter that is stuck": {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("ETag", fmt.Sprintf(`"%d"`, mtime)) }, true, 1},
-		"no version":              {func(http.ResponseWriter, int64, int64) {}, true, 100},
+		"a hash":                      {hashed, true, 0},
+		"a hash, no conditions":       {hashed, false, 1},
+		"a hash, a bare 304":          {hashed, true, 0},
+		"a gateway":                   {gateway, true, 1},
+		"a gateway, no time in a 304": {gateway, true, 1},
+		"a gateway, a bare 304":       {gateway, true, 1},
+		"nginx":                       {timed, true, 1},
+		"nginx, no conditions":        {timed, false, 2},
+		"a time alone":                {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("Last-Modified", HttpTime(mtime)) }, false, 1},
+		"a counter that is stuck":     {func(w http.ResponseWriter, _, mtime int64) { w.Header().Set("ETag", fmt.Sprintf(`"%d"`, mtime)) }, true, 1},
+		"no version":                  {func(http.ResponseWriter, int64, int64) {}, true, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			faketime.Test(t, func(t *testing.T) {
@@ -92,6 +102,9 @@ func TestAPolledDocumentCostsLittleAndMissesNoChange(t *testing.T) {
 				d := source.DocumentIn(InMemory(t, "/tree/", func(w http.ResponseWriter, r *http.Request) {
 					c.describe(w, text.Load(), mtime.Load())
 					if held := r.Header.Get("If-None-Match"); c.conditions && held != "" && held == w.Header().Get("ETag") {
+						for _, header := range omitted[name] {
+							w.Header().Del(header)
+						}
 						w.WriteHeader(http.StatusNotModified)
 					} else if r.Method == http.MethodGet {
 						downloads.Add(1)

@@ -16,13 +16,14 @@ type Edition struct {
 	Size    int64
 	Written time.Time
 	// Proves says that no other bytes can have this edition. A time and a size do not prove that.
+	// Nor does the ETag of an S3 store other than AWS's own: a gateway keeps it when the file behind it is overwritten.
 	Proves bool
 }
 
-// Same reports whether a later answer shows the edition e. Such an answer may leave out the size and the time.
+// Same reports whether a later answer shows the edition e. Such an answer may leave out the size, and also the time if e Proves.
 func (e Edition) Same(later Edition) bool {
 	return (e.Tag != "" || !later.Written.IsZero()) && e.Object == later.Object && e.Tag == later.Tag &&
-		(later.Size <= 0 || e.Size <= 0 || later.Size == e.Size) && (later.Written.IsZero() || later.Written.Equal(e.Written))
+		(later.Size <= 0 || e.Size <= 0 || later.Size == e.Size) && (later.Written.Equal(e.Written) || e.Proves && later.Written.IsZero())
 }
 
 // ErrUnchanged ends the read of a WholeFile that still has the edition given to Unless. No chunk has been read.

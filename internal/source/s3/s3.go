@@ -237,7 +237,7 @@ func (s *Bucket) openWhole(ctx context.Context, f dataset.File) (*backend.Answer
 			return nil, s.naming(s.keyOf(f), err)
 		}
 		f.Size, f.Version = aws.ToInt64(object.ContentLength), quoted(object.ETag)
-		edition := backend.Edition{Tag: f.Version, Size: f.Size, Written: aws.ToTime(object.LastModified), Proves: rest.VersionIsUnique(f) && !s.hasPlaceholder(f)}
+		edition := backend.Edition{Tag: f.Version, Size: f.Size, Written: aws.ToTime(object.LastModified), Proves: s.atAWS && rest.VersionIsUnique(f)}
 		return rest.WholeFile(object.Body, aws.ToString(object.ContentEncoding), edition)
 	})
 }

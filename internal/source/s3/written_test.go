@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
@@ -34,6 +35,32 @@ func TestOnlyAWSItselfIsSparedTimesOfWriting(t *testing.T) {
 		o.Endpoint = "http://" + host
 		if f := MustList(t, MustNew(t, "s3://vault/", o))[0]; (f.Written == 0) != spared {
 			t.Errorf("at %s an object's time of writing is %d", host, f.Written)
+		}
+	}
+}
+
+// A gateway keeps an object's ETag when the file behind it is overwritten, perhaps within the same second.
+func TestOnlyAtAWSDoesAnETagProveADocumentUnchanged(t *testing.T) {
+	t.Parallel()
+	var downloads atomic.Int64
+	o := ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			downloads.Add(1)
+		}
+		Canned(200, "text", "ETag", `"1cb251ec0d568de6a929b520c4aed8d1"`, "Last-Modified", HttpTime(1000))(w, r)
+	}))
+	mock, dial := strings.TrimPrefix(o.Endpoint, "http://"), OnlyLoopback(t)
+	o.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) { return dial(ctx, network, mock) }
+	for host, want := range map[string]int64{"s3.amazonaws.com": 1, "store.example": 2} {
+		o.Endpoint = "http://" + host
+		d := source.DocumentIn(MustNew(t, "s3://vault/", o), "pointer", time.Hour)
+		for range 2 {
+			text, err := d.Fetch(t.Context(), 4)
+			Must(t, err)
+			text.Close()
+		}
+		if got := downloads.Swap(0); got != want {
+			t.Errorf("at %s the document is downloaded %d times, want %d", host, got, want)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // openWhole reads all of a file, unless it has the edition that the caller holds. A conditional GET settles that in
-// one round trip. Where the server gives no ETag, or has ignored the condition, a HEAD comes first.
+// one round trip. Where the server gives no ETag, has ignored the condition, or has said too little with a 304, a HEAD comes first.
 func (s *Server) openWhole(ctx context.Context, u *url.URL) (*backend.Answer, error) {
 	get := func() (*backend.Answer, error) {
 		resp, err := s.askWhole(ctx, http.MethodGet, u, http.Header{})
@@ -35,13 +35,17 @@ func (s *Server) openWhole(ctx context.Context, u *url.URL) (*backend.Answer, er
 	if err != nil {
 		return nil, err
 	}
-	same := held.Same(editionOf(resp))
+	now := editionOf(resp)
+	same := held.Same(now)
 	if resp.StatusCode != http.StatusNotModified {
 		s.ignoresTags.CompareAndSwap(false, same)
 		return wholeAnswer(resp)
 	}
 	if resp.Body.Close(); same {
 		return nil, backend.ErrUnchanged
+	} else if now.Tag == "" || now.Written.IsZero() && !held.Written.IsZero() && !held.Proves {
+		s.ignoresTags.Store(true)
+		return backend.FollowUp(ctx, func() (*backend.Answer, error) { return s.openWhole(ctx, u) })
 	}
 	return backend.FollowUp(ctx, get) // another file has that ETag, or this one was written again under it
 }
@@ -53,5 +57,6 @@ func wholeAnswer(resp *http.Response) (*backend.Answer, error) {
 func editionOf(resp *http.Response) backend.Edition {
 	h, at := resp.Header, resp.Request.URL
 	f := dataset.File{Size: resp.ContentLength, Version: h.Get("ETag"), Dated: mayBeDated(h)}
-	return backend.Edition{Object: at.Host + at.Path, Tag: f.Version, Size: f.Size, Written: rest.LastModified(h), Proves: rest.StrongETag(f.Version) && rest.VersionIsUnique(f)}
+	proves := rest.StrongETag(f.Version) && rest.VersionIsUnique(f) && (!speaksS3(h) || fromAWS(resp))
+	return backend.Edition{Object: at.Host + at.Path, Tag: f.Version, Size: f.Size, Written: rest.LastModified(h), Proves: proves}
 }
