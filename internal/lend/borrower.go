@@ -2,6 +2,7 @@ package lend
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ const (
 type Node interface {
 	// NeedsLoan reports whether the job lacks pieces that its own fleet is not bringing.
 	NeedsLoan() bool
+	// HasEveryPiece reports whether the job lacks nothing, whoever has brought it.
+	HasEveryPiece() bool
 	// Lenders returns whom to call, in its own region and elsewhere.
 	Lenders(ctx context.Context) (near, far []mesh.Target)
 	// NextWanted returns the first piece from this one on that the job lacks and has the seal's root of, if there is any.
@@ -54,9 +57,10 @@ type Borrower struct {
 	found         atomic.Bool
 
 	mu       sync.Mutex
-	calls    map[mesh.Target]*loan // nil until the lender has granted it
-	asked    map[int]int           // by piece, how many loans wait for it
-	referred []mesh.Target         // that have yet to be called, newest last
+	calls    map[mesh.Target]*loan     // nil until the lender has granted it
+	used     map[mesh.Target]time.Time // when its last call ended, for each lender that may be waiting for this node
+	asked    map[int]int               // by piece, how many loans wait for it
+	referred []mesh.Target             // that have yet to be called, newest last
 	gap      time.Duration
 }
 
@@ -79,12 +83,23 @@ func (b *Borrower) loans() (loans []*loan) {
 
 // Run borrows whenever the job needs that, until ctx ends. It returns once the Node has had its last call.
 func (b *Borrower) Run(ctx context.Context) {
+	b.mu.Lock()
+	b.calls, b.used, b.asked, b.gap = map[mesh.Target]*loan{}, map[mesh.Target]time.Time{}, map[int]int{}, firstGap
+	b.mu.Unlock()
+	for table := TableOf(b.Job); ctx.Err() == nil; { // a finished job can lose a piece
+		if b.borrowAll(ctx, table); b.Node.HasEveryPiece() {
+			b.thank(ctx, table)
+		}
+	}
+}
+
+// borrowAll returns once ctx has ended, or the job has looked for lenders and has every piece. No call is open then.
+func (b *Borrower) borrowAll(ctx context.Context, table dataset.Hash) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	table, turns := TableOf(b.Job), rota{calledFar: time.Now()}
-	b.mu.Lock()
-	b.calls, b.asked, b.gap = map[mesh.Target]*loan{}, map[int]int{}, firstGap
-	b.mu.Unlock()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	turns := rota{calledFar: time.Now()}
 	judged, due := round{length: firstRound}, time.Now()
 	pieces, fed := int64(0), due // when the loans last brought one, or none was needed
 	for backoff.Sleep(ctx, min(max(time.Until(due), firstGap), rest)) == nil {
@@ -97,6 +112,9 @@ func (b *Borrower) Run(ctx context.Context) {
 		}
 		due = time.Now().Add(rest)
 		if !b.Node.NeedsLoan() {
+			if turns.turn > 0 && b.Node.HasEveryPiece() {
+				return
+			}
 			fed, turns.calledFar = time.Now(), time.Now()
 			continue
 		} else if len(loans) >= mostLoans {
@@ -204,9 +222,17 @@ func (b *Borrower) borrow(ctx context.Context, table dataset.Hash, to mesh.Targe
 	l := &loan{Borrower: b, lender: to}
 	ctx, l.end = context.WithCancel(ctx)
 	defer l.end()
-	_ = b.Host.CallStream(ctx, b.Identity, to, Protocol, table, func(conn mesh.Stream) error { return l.run(ctx, table, conn) }) // the next call goes to another node
+	used := false
+	_ = b.Host.CallStream(ctx, b.Identity, to, Protocol, table, func(conn mesh.Stream) error { // the next call goes to another node
+		err := l.run(ctx, table, conn)
+		used = err != errRefused
+		return err
+	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if maps.DeleteFunc(b.used, func(_ mesh.Target, ended time.Time) bool { return time.Since(ended) > awaitedFor }); used {
+		b.used[to] = time.Now()
+	}
 	if delete(b.calls, to); l.brought.Load() > 0 {
 		b.gap = firstGap
 	}

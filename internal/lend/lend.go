@@ -10,6 +10,7 @@
 //	lender.go    which copies a node lends, and to how many borrowers at once
 //	borrower.go  whom a node calls, and which lenders it drops
 //	loan.go      the borrower's side of one call
+//	thanks.go    how long a lender waits for its borrowers, and the call that releases it
 //
 // A call begins with a greeting and its answer. If that grants the loan, the borrower then sends any number of requests, and the lender answers
 // each in order. Numbers are big-endian.

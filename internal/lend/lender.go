@@ -54,7 +54,7 @@ type Lender struct {
 	running *offer
 	kept    map[dataset.Hash]*offer // by table
 	turns   []*turn
-	expects time.Time // until when some borrower is likely to ask again
+	expects map[string]time.Time // by borrower, until when it is likely to ask again
 }
 
 // An offer is a copy that is on loan, or may be.
@@ -78,18 +78,20 @@ type offer struct {
 
 // A turn is one borrower's use of a slot.
 type turn struct {
-	of      *offer
-	member  bool
-	began   time.Time
-	pieces  atomic.Int64 // how many it has been sent, by their bytes
-	content atomic.Bool  // that was the borrower's last word
-	end     context.CancelFunc
+	of       *offer
+	borrower string // its name
+	member   bool
+	began    time.Time
+	pieces   atomic.Int64 // how many it has been sent, by their bytes
+	content  atomic.Bool  // that was the borrower's last word
+	end      context.CancelFunc
 }
 
 // AnswerAt has the Lender take a Host's calls for loans. It must come before anything is offered.
 func (l *Lender) AnswerAt(host *mesh.Host) {
 	l.host = host
 	host.Handle(Protocol, l.answer)
+	host.Handle(thanksProtocol, l.answerThanks)
 }
 
 // Run lends the copy of a running job, until stop returns. That job's own nodes are refused unless borrows reports true, since they have the swarm.
@@ -133,22 +135,6 @@ func (l *Lender) change(alter func()) {
 // HasLent reports whether any borrower has been sent bytes.
 func (l *Lender) HasLent() bool { return l.hasLent.Load() }
 
-// Busy reports whether some borrower wants something, or is likely to again soon. One that is silent may only have stalled.
-func (l *Lender) Busy() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Now().Before(l.expects) || slices.ContainsFunc(l.turns, func(t *turn) bool { return !t.content.Load() })
-}
-
-// expect keeps the Lender Busy for at least so long.
-func (l *Lender) expect(within time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if until := time.Now().Add(within); until.After(l.expects) {
-		l.expects = until
-	}
-}
-
 // answer is the mesh.Service for Protocol.
 func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 	var table, job dataset.Hash
@@ -165,7 +151,7 @@ func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	t := &turn{member: from.Index != fleet.NoMember, began: time.Now(), end: end}
+	t := &turn{borrower: from.Name, member: from.Index != fleet.NoMember, began: time.Now(), end: end}
 	o, v, others := l.admit(table, job, t, address)
 	var c Copy
 	if v == granted {
@@ -173,6 +159,7 @@ func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 		conn = l.host.Stream(ctx, from, conn)
 		if c = l.copyOf(o); c == nil {
 			v = lacking
+			t.content.Store(true) // it has no reason to call again
 		} else if o.ended != nil {
 			defer context.AfterFunc(o.ended, end)()
 		}
@@ -182,9 +169,7 @@ func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 		greeting = appendAddress(greeting, other)
 	}
 	if _, err := conn.Write(greeting); err == nil && v == granted {
-		if l.serve(ctx, c, t, in, conn); !t.content.Load() {
-			l.expect(returnWithin)
-		}
+		l.serve(ctx, c, t, in, conn)
 	}
 }
 
@@ -211,8 +196,7 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 		if n < 0 {
 			return nil, later, others
 		}
-		rivals[n].end()
-		l.turns = slices.DeleteFunc(l.turns, func(other *turn) bool { return other == rivals[n] })
+		l.endTurn(rivals[n])
 		rivals = slices.Delete(rivals, n, n+1)
 	}
 	if address != "" && !slices.Contains(o.borrowers, address) {
@@ -222,6 +206,16 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 	o.users++
 	o.calls.Add(1)
 	return o, granted, others
+}
+
+// endTurn frees a slot, unless that has been done. The lock is held.
+func (l *Lender) endTurn(t *turn) {
+	if n := slices.Index(l.turns, t); n >= 0 {
+		t.end()
+		if l.turns = slices.Delete(l.turns, n, n+1); !t.content.Load() {
+			l.expect(t.borrower, returnWithin)
+		}
+	}
 }
 
 // fit reports whether these turns of one kind of borrower may all go on at once.
@@ -266,7 +260,7 @@ func (l *Lender) release(o *offer, t *turn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer o.calls.Done()
-	l.turns = slices.DeleteFunc(l.turns, func(other *turn) bool { return other == t })
+	l.endTurn(t)
 	if o.users, o.freed = o.users-1, time.Now(); o.users == 0 && o.opened != nil {
 		time.AfterFunc(keptOpen, func() {
 			l.mu.Lock()
@@ -316,8 +310,7 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 		if r.verdict == granted {
 			for slice := range slices.Chunk(r.data, writeSize) {
 				if _, err := out.Write(slice); err == nil {
-					l.hasLent.Store(true)
-					l.expect(pause)
+					l.noteSent()
 					idle.Reset(idleLimit)
 				}
 			}
@@ -331,6 +324,14 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 			t.end()
 		}
 	}
+}
+
+// noteSent follows each write of bytes. Borrowers that are turned away meanwhile need time to call again.
+func (l *Lender) noteSent() {
+	l.hasLent.Store(true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.expect("", pause)
 }
 
 // writeSize is how many bytes go to the socket at once.

@@ -106,23 +106,37 @@ func TestALenderIsSoonFreeOfABorrowerThatHasFinished(t *testing.T) {
 	})
 }
 
-// The borrower finishes by another lender, while this one still owes it answers.
-func TestASlowLenderIsSoonFreeOfABorrowerThatHasFinished(t *testing.T) {
-	var broken error
-	for try := 0; try < 30 && broken == nil; try++ { // now and then it happens to owe none
-		onSite(t, 30, func(s *site) {
-			slow, lender := s.peer(true, mesh.Network{Upload: throttle.New(throttle.Constant(100))}), new(Lender)
-			lender.AnswerAt(slow.host)
-			defer lender.Run(slow, func() bool { return true })()
-			fast, borrower := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{})
-			borrower.lenders = []mesh.Target{slow.address(), fast.address()}
-			s.net.Refuse(fast.name)
-			time.AfterFunc(3*time.Second, s.net.Heal)
-			s.borrow(10*time.Minute, borrower)
-			if time.Sleep(pause + rest); lender.Busy() {
-				broken = errors.New("the lender is still busy")
+// The slow lender still owes the borrower answers when that finishes by other lenders, or stops unfinished.
+func TestASlowLenderWaitsOnlyForABorrowerThatIsUnfinished(t *testing.T) {
+	for name, c := range map[string]struct {
+		othersAfter time.Duration
+		busy        bool
+	}{
+		"it finishes during the loan":         {3 * time.Second, false},
+		"it finishes after dropping the loan": {13 * time.Second, false},
+		"it is stopped":                       {time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for range 5 { // now and then the lender happens to owe none
+				onSite(t, 30, func(s *site) {
+					slow, lender := s.peer(true, mesh.Network{Upload: throttle.New(throttle.Constant(100))}), new(Lender)
+					lender.AnswerAt(slow.host)
+					defer lender.Run(slow, func() bool { return true })()
+					fast, borrower := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{})
+					borrower.lenders = []mesh.Target{slow.address(), fast.address()}
+					s.net.Refuse(fast.name)
+					defer time.AfterFunc(c.othersAfter, s.net.Heal).Stop()
+					ctx, stop := context.WithCancel(s.Context())
+					go func() {
+						defer stop()
+						lacksAfter(20*time.Second, borrower)
+					}()
+					(&Borrower{Job: s.job, Node: borrower, Host: borrower.host, Identity: borrower.id}).Run(ctx)
+					if time.Sleep(pause + rest); lender.Busy() != c.busy || borrower.Whole() == c.busy {
+						s.Errorf("the lender is busy: %v; the borrower has finished: %v", lender.Busy(), borrower.Whole())
+					}
+				})
 			}
 		})
 	}
-	knownbug.Expect(t, "gets-linger-after-borrowers", broken)
 }

@@ -65,10 +65,12 @@ func (l *loans) active() bool { return l.lender.HasLent() || l.borrower.FoundLen
 
 func (l *loans) Job() *job.Job { return l.job }
 
-func (l *loans) Whole() bool {
+func (l *loans) Whole() bool { return l.HasEveryPiece() && len(l.job.TableGaps) == 0 }
+
+func (l *loans) HasEveryPiece() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.core.HeldBytes() == l.job.Layout.Bytes() && len(l.job.TableGaps) == 0
+	return l.core.HeldBytes() == l.job.Layout.Bytes()
 }
 
 // ReadExtent has the core check a piece whose bytes do not match the seal, since a borrower has no way to complain.
