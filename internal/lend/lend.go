@@ -8,6 +8,7 @@
 //
 //	lend.go      what the two sides say to each other
 //	lender.go    which copies a node lends, and to how many borrowers at once
+//	lot.go       how a newcomer gets a slot that no borrower gives up
 //	borrower.go  whom a node calls, and which lenders it drops
 //	loan.go      the borrower's side of one call
 //	thanks.go    how long a lender waits for its borrowers, and the call that releases it

@@ -54,6 +54,7 @@ type Lender struct {
 	running *offer
 	kept    map[dataset.Hash]*offer // by table
 	turns   []*turn
+	draws   map[bool]*draw       // the latest among members, and among followers
 	expects map[string]time.Time // by borrower, until when it is likely to ask again
 }
 
@@ -81,6 +82,7 @@ type turn struct {
 	of       *offer
 	borrower string // its name
 	member   bool
+	won      bool // it has its slot by lot
 	began    time.Time
 	pieces   atomic.Int64 // how many it has been sent, by their bytes
 	content  atomic.Bool  // that was the borrower's last word
@@ -89,7 +91,7 @@ type turn struct {
 
 // AnswerAt has the Lender take a Host's calls for loans. It must come before anything is offered.
 func (l *Lender) AnswerAt(host *mesh.Host) {
-	l.host = host
+	l.host, l.draws = host, map[bool]*draw{}
 	host.Handle(Protocol, l.answer)
 	host.Handle(thanksProtocol, l.answerThanks)
 }
@@ -151,8 +153,13 @@ func (l *Lender) answer(ctx context.Context, from mesh.Remote, conn net.Conn) {
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	t := &turn{borrower: from.Name, member: from.Index != fleet.NoMember, began: time.Now(), end: end}
+	t := &turn{borrower: from.Name, member: from.Index != fleet.NoMember, end: end}
 	o, v, others := l.admit(table, job, t, address)
+	if v == later {
+		for d := l.enter(t); v == later && l.stillLeads(ctx, d, t); {
+			o, v, others = l.admit(table, job, t, address)
+		}
+	}
 	var c Copy
 	if v == granted {
 		defer l.release(o, t)
@@ -193,8 +200,10 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 	rivals := slices.DeleteFunc(slices.Clone(l.turns), func(other *turn) bool { return other.member != t.member })
 	for t.of = o; !fit(append(rivals, t)); {
 		n := slices.IndexFunc(rivals, (*turn).isOver)
-		if n < 0 {
+		if n < 0 && !t.won {
 			return nil, later, others
+		} else if n < 0 {
+			n = len(rivals) - 1 // the latest has least to lose
 		}
 		l.endTurn(rivals[n])
 		rivals = slices.Delete(rivals, n, n+1)
@@ -202,7 +211,7 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 	if address != "" && !slices.Contains(o.borrowers, address) {
 		o.borrowers = append(o.borrowers[max(len(o.borrowers)+1-remembered, 0):], address)
 	}
-	l.turns = append(l.turns, t)
+	t.began, l.turns = time.Now(), append(l.turns, t)
 	o.users++
 	o.calls.Add(1)
 	return o, granted, others

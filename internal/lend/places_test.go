@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mete/internal/backoff"
-	"mete/internal/knownbug"
 	"mete/internal/mesh"
 	"mete/internal/throttle"
 )
@@ -54,6 +53,12 @@ func TestABorrowerGoesOnSoonAfterItsLenderReturns(t *testing.T) {
 
 // The liar asks for nothing, and replaces each of its calls before that has had its turn.
 func TestOneFollowerCannotKeepEverySlot(t *testing.T) {
+	t.Run("it only keeps its slots", func(t *testing.T) { borrowBesideALiar(t, slots, 3*time.Minute) })
+	// It wins half of the draws, so the borrower loses all of 30 once in a thousand million runs.
+	t.Run("it also enters every draw", func(t *testing.T) { borrowBesideALiar(t, slots+3, 30*time.Minute) })
+}
+
+func borrowBesideALiar(t *testing.T, liarsCalls int, limit time.Duration) {
 	onSite(t, 3, func(s *site) {
 		holder, liar, borrower := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{}), s.peer(false, mesh.Network{})
 		borrower.lenders = []mesh.Target{holder.address()}
@@ -73,7 +78,7 @@ func TestOneFollowerCannotKeepEverySlot(t *testing.T) {
 				return err
 			})
 		}
-		for range slots {
+		for range liarsCalls {
 			calls.Go(func() {
 				for backoff.Sleep(s.Context(), time.Microsecond) == nil {
 					ctx, hangUp := context.WithTimeout(s.Context(), 45*time.Second)
@@ -89,7 +94,25 @@ func TestOneFollowerCannotKeepEverySlot(t *testing.T) {
 			s.Fatalf("the liar has %d slots", held.Load())
 		}
 		s.keepBorrowing(borrower)
-		knownbug.Expect(s, "one-follower-takes-all-loans", lacksAfter(3*time.Minute, borrower))
+		if err := lacksAfter(limit, borrower); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+// A piece takes each borrower most of a minute, and more of them call than there are slots.
+func TestLotsLetSlowBorrowersGetWholePieces(t *testing.T) {
+	onSite(t, 1, func(s *site) {
+		holder := s.peer(true, mesh.Network{})
+		var borrowers []*peer
+		for range slots + 2 {
+			p := s.peer(false, mesh.Network{Download: throttle.New(throttle.Constant(20))})
+			for piece := 3; piece < len(p.held); piece++ {
+				p.held[piece] = true
+			}
+			p.lenders, p.read, borrowers = []mesh.Target{holder.address()}, func([]byte) error { return io.EOF }, append(borrowers, p)
+		}
+		s.borrow(15*time.Minute, borrowers...)
 	})
 }
 

@@ -50,6 +50,20 @@ func TestAGetStaysForABorrowerThatIsAwayForAMoment(t *testing.T) {
 	}
 }
 
+func TestGetsExitSoonAfterTheirBorrowers(t *testing.T) {
+	Run(t, 6, func(f *Fleet) {
+		r, followers := releaser{Fleet: f}, f.Followers(2)
+		r.publish("A", "A")
+		followers.Get(append(thinLink, "--release", "current", "--include", "/large")...)
+		f.Peers.Get("--release", "current")
+		followers.AwaitExit(0)
+		left := time.Now()
+		if f.Peers.AwaitExit(0); time.Since(left) > 15*time.Second {
+			f.Errorf("a member has stayed for %v after its borrowers", time.Since(left))
+		}
+	})
+}
+
 func TestABorrowerLooksBeyondTheNodeThatItJoinedBy(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {
 		r, nodes := releaser{f, []string{"--release", "current", "--members", "3", "--beta", "0.4", "--every", "2s"}}, f.Joiners(3)
