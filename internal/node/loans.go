@@ -146,7 +146,10 @@ func (l *loans) NeedsLoan() bool {
 	} else if l.apart.Load() || l.taken.Load() > l.own {
 		return true
 	}
-	return time.Since(l.ownAt) > borrowAfter && (l.metOther.Load() || l.core.Status().Waiting != "")
+	if dry := time.Since(l.ownAt); dry <= borrowAfter { // a member that is alone begins to read about then, unless a loan has come
+		return dry > borrowAfter/2 && l.metOther.Load() && !l.core.Status().Company
+	}
+	return l.metOther.Load() || l.core.Status().Waiting != ""
 }
 
 func (l *loans) Lenders(ctx context.Context) (near, far []mesh.Target) {

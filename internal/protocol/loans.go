@@ -5,7 +5,20 @@ package protocol
 import (
 	"mete/internal/bitset"
 	"mete/internal/dataset"
+	"mete/internal/protocol/advice"
 )
+
+// A borrowersAccount is a member's budget, as its advisor sees it. It has no room while loans feed a member that has no company,
+// since that member's share would finish nothing. With company it reads as usual, or one liar's trickle could hold up a whole fleet.
+// The backstop has the budget itself.
+type borrowersAccount struct {
+	advice.Account
+	fed, hasCompany func() bool
+}
+
+func (a borrowersAccount) HasRoom() bool {
+	return a.Account.HasRoom() && (a.fed == nil || !a.fed() || a.hasCompany())
+}
 
 // NextToBorrow returns the first piece from this one on that the peer would take from a lender.
 func (p *Peer) NextToBorrow(from int) (piece int, ok bool) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	. "mete/internal/fleettest"
-	"mete/internal/knownbug"
 	"mete/internal/repo"
 )
 
@@ -34,11 +33,11 @@ func overpaid(read, needed int) error {
 
 func TestNothingIsBoughtThatTheFleetHas(t *testing.T) {
 	t.Parallel()
-	for slug, c := range map[string]struct {
+	for name, c := range map[string]struct {
 		peers int
 		play  func(releaser) error
 	}{
-		"rollout-bills-wiped-member": {2, func(r releaser) error {
+		"a member loses its disk during a roll-out": {2, func(r releaser) error {
 			r.flags = append(r.flags, "--beta", "0")
 			r.publish("A", "A")
 			r.Peers.Agent(r.flags...)
@@ -56,9 +55,9 @@ func TestNothingIsBoughtThatTheFleetHas(t *testing.T) {
 			return overpaid(read, releaseChunks/10)
 		}},
 	} {
-		t.Run(slug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			Run(t, c.peers, func(f *Fleet) {
-				knownbug.Expect(f, slug, c.play(releaser{f, []string{"--release", "current", "--every", "2s"}}))
+				f.Must(c.play(releaser{f, []string{"--release", "current", "--every", "2s"}}))
 			})
 		})
 	}
