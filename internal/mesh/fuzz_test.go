@@ -6,7 +6,9 @@ import (
 	"io"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"mete/internal/fleet"
 	"mete/internal/wire"
 )
 
@@ -48,6 +50,20 @@ func FuzzFrameReader(f *testing.F) {
 				t.Fatalf("got %x, want %x", got, want)
 			}
 			stream = stream[head+int(size):]
+		}
+	})
+}
+
+func FuzzReadRoll(f *testing.F) {
+	r := roll{entries: map[RollEntry]Meeting{{Run: Run{Name: "n#1", Address: "a:1", Token: "t"}}: {At: time.Now()}, {Secret: "s"}: {At: time.Now()}}}
+	f.Add(r.lines())
+	f.Add([]byte("{}\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		entries, _ := ReadRoll(bytes.NewReader(text))
+		for e, heard := range entries {
+			if isGoodbye := e.Secret != "" && e.Run == (Run{}); heard.After(time.Now()) || !isGoodbye && (e.Secret != "" || fleet.CheckAddress(e.Address) != nil) {
+				t.Errorf("it takes %+v, heard at %v", e, heard)
+			}
 		}
 	})
 }

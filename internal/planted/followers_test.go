@@ -16,7 +16,7 @@ var amongFollowers = []mutant{
 		"protocol/verify.TestAFollowerNeitherReadsNorSigns", "read the vault"},
 	{"a follower settles disputes", "protocol/budget/budget.go", "if b.view.Follows() {\n\t\treturn false", "if false {\n\t\treturn false",
 		"protocol/verify.TestAFollowerNeitherReadsNorSigns", "read the vault"},
-	{"a host takes any number of followers", "protocol/poll/followers.go", "return seated < followerPlaces", "return true",
+	{"a host takes any number of followers", "protocol/poll/places.go", "if len(seated) < followerPlaces {", "if true {",
 		"protocol/poll.TestFollowersTakeFewPlacesAtAHostAndNoMembers", "it hosts"},
 	{"nobody stays for a follower", "protocol/leave/followers.go", "return (l.FollowersWant() || l.now < l.behindUntil) &&", "return false &&",
 		"sim.TestASlowFollowerIsNotLeftBehind", "left behind"},

@@ -14,7 +14,7 @@ import (
 // examples has every kind of message.
 func examples() []Message {
 	hash := dataset.Hash{1, 2, 3}
-	claims := Claims{Signer: 300, Seq: 9, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
+	claims := Claims{Signer: 300, Seq: 9, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 2, Root: hash, Digested: true}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
 	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
 	return []Message{
 		&Hello{Job: hash, Terms: Terms{"rule": "seal", "seed": "a b&c=\n"}}, &Hello{Foreign: "mete/9 job=0"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},

@@ -1,15 +1,15 @@
 package poll_test
 
 import (
-	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
+	"mete/internal/wire"
 )
 
 func TestFollowersTakeFewPlacesAtAHostAndNoMembers(t *testing.T) {
@@ -34,36 +34,50 @@ func TestFollowersTakeFewPlacesAtAHostAndNoMembers(t *testing.T) {
 	}
 }
 
-// The liar asks for nothing, and replaces all its visits every five seconds.
+// The liar replaces all its visits every five seconds, and calls more often than it has places. An honest follower calls once in that time.
 func TestOneFollowerCannotKeepEveryPlaceAtAHost(t *testing.T) {
 	t.Parallel()
-	const places = 16
-	h, links := newHost(job.Seal, 4), step.LinkID(0)
-	take := func(now time.Duration, e step.Event) []step.Effect {
-		h.out.Reset()
-		h.Poller.Step(now, e)
-		return h.out.Effects
-	}
-	visit := func(now time.Duration) (seated bool) {
-		links++
-		hangups := only[step.Hangup](take(now, step.LinkUp{Link: links, Peer: step.Follower, Visit: true}))
-		return !slices.ContainsFunc(hangups, func(e step.Hangup) bool { return e.Link == links })
-	}
-	broken := errors.New("an honest follower has been turned away for ten minutes")
-	var liars []step.LinkID
-	for now := time.Duration(0); now < 10*time.Minute && broken != nil; now += 5 * time.Second {
-		for _, link := range liars {
-			take(now, step.LinkDown{Link: link})
-		}
-		liars = nil
-		for range places {
-			if visit(now) {
-				liars = append(liars, links)
+	const places, turn, renewal = 16, 10 * time.Second, 5 * time.Second
+	for name, c := range map[string]struct {
+		asks  bool
+		limit time.Duration
+	}{"it asks for nothing": {false, time.Minute}, "it asks for a piece": {true, 10 * time.Minute}} {
+		h, links, seated := newHost(job.Seal, 4), step.LinkID(0), map[step.LinkID]bool{}
+		take := func(now time.Duration, e step.Event) {
+			h.out.Reset()
+			h.Poller.Step(now, e)
+			for _, hangup := range only[step.Hangup](h.out.Effects) {
+				delete(seated, hangup.Link)
 			}
 		}
-		if visit(now + 2*time.Second) {
-			broken = nil
+		visit := func(now time.Duration, asks bool) step.LinkID {
+			links++
+			seated[links] = true
+			if take(now, step.LinkUp{Link: links, Peer: step.Follower, Visit: true}); asks {
+				take(now, step.Received{Link: links, Message: &wire.Want{Pieces: []int{0}}})
+			}
+			return links
+		}
+		var honest step.LinkID
+		for now, came := time.Duration(0), time.Duration(0); !seated[honest] || now-came < turn; now += renewal {
+			if now > c.limit {
+				t.Fatalf("%s: an honest follower has had no whole turn in %v", name, c.limit)
+			}
+			for _, link := range slices.Sorted(maps.Keys(seated)) {
+				if link != honest {
+					take(now, step.LinkDown{Link: link})
+					delete(seated, link)
+				}
+			}
+			for range places + 3 {
+				visit(now, c.asks)
+			}
+			if !seated[honest] {
+				honest, came = visit(now, true), now
+			}
+			if len(seated) > places {
+				t.Fatalf("%s: the host has %d followers", name, len(seated))
+			}
 		}
 	}
-	knownbug.Expect(t, "one-follower-shuts-out-all", broken)
 }
