@@ -1,4 +1,4 @@
-# One hostile follower can hold every loan
+# One hostile follower could hold every loan
 
 **Showed.** A liar opened six loans at each of three agents, and replaced each after 45 s. After 210 s an honest follower had no byte of its part.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A borrower gives way to a newcomer only once its call is old enough, and the borrower chooses how old its calls get.
 
-**Open.** A newcomer needs a chance of a slot whatever the holders do.
+**Fix.** One slot goes by lot among the callers that find none. See [the choices](../places-by-lot.md).
 
-**Test.** `TestOneFollowerCannotKeepEverySlot` in internal/lend is expected to fail.
+**Test.** `TestOneFollowerCannotKeepEverySlot` and `TestLotsLetSlowBorrowersGetWholePieces` in internal/lend.

@@ -6,6 +6,6 @@
 
 **Cause.** The other agents have moved on to the roll-out's job, so the member can only borrow the current release. It begins its own reads after a second, just as it first looks for a lender, and goes on with them while loans feed it.
 
-**Open.** A node that loans are feeding should read nothing on advice. That rule exists only for fleets with no roster.
+**Fix.** A member with no company in its job looks for lenders before its first read, and reads nothing on advice while they feed it. See [the choices](../places-by-lot.md).
 
-**Test.** The case `rollout-bills-wiped-member` of `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly is expected to fail.
+**Test.** `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly.
