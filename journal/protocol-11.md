@@ -55,7 +55,7 @@ These were judged from their journal entries and tests, and no mend was tried. E
 | hostile-followers-slow-sync | Each node chooses its own neighbours. |
 | many-files-pass-memory | It is about one process. |
 | Old bytes after a power cut at the source, files lost on a full disk, a publisher that is shut out (no tests) | No peer has a part in them. |
-| Nodes wait when an object is served cut short (no test) | The readers could send the `Report` that they send for a lost object. |
+| Nodes wait when an object is served cut short (no test) | A waiting node could ask the repository itself, as it does for a lost object. |
 | `mete status` forgets a crashed node whose witnesses are lost (no test) | Rolls could be saved, or handed on more often by the calls that exist. |
 | A paused member did not finish, and the cases under "Seen" (no tests) | Their causes are unknown, so nothing can be said. |
 
