@@ -8,4 +8,4 @@
 
 **Fix.** A member with no company in its job looks for lenders before its first read, and reads nothing on advice while they feed it. See [the choices](../places-by-lot.md).
 
-**Test.** `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly.
+**Test.** `TestNothingIsBoughtThatTheFleetHas` in internal/fleettest/nightly, and `TestLoansHoldBackOnlyAMemberThatHasNoCompany` in the core.
