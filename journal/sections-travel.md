@@ -56,6 +56,8 @@ With 10,060 files, 300 MB and 1% changed, a change has 7.9 kB for the list, 5.0 
 
 ## What it cost, and what is left
 
+The waits below were [shortened afterwards](sections-wait.md).
+
 - `get` opens its port before its job begins, if it has a section to fetch.
 - A node whose peers are all silent waits 8 s before it buys, or up to 20 s if they are in other regions or are addresses of `--join`. One that waits for a stalled buyer, or for a liar that promises the section, waits about two purchases' time.
 - Each kept version keeps its list, at about 25 bytes a file.

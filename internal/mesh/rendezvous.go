@@ -25,6 +25,9 @@ const (
 	maxReferred      = 32  // addresses in one answer
 )
 
+// SectionProtocol is the ALPN name of package sections' calls. Their Service is also given those that are about a dataset which the process lacks.
+const SectionProtocol = "mete-section"
+
 // A rendezvous has a directory for each dataset that its Host's callers sync and the process does not.
 type rendezvous struct {
 	mu       sync.Mutex
@@ -72,7 +75,7 @@ func (r *rendezvous) services(label string) map[string]Service {
 	}
 }
 
-// meetingCall prepares a call under introduceProtocol or DirectoryProtocol. job leads it to the right dataset, if that has no name.
+// meetingCall prepares a call that any node of the fleet may answer. job leads it to the right dataset, if that has no name.
 func meetingCall(id *fleet.Identity, to Target, purpose, name string, job dataset.Hash) Call {
 	call := NewCall(id, to, purpose)
 	if call.job = job; name != "" && id.HasSeats() {

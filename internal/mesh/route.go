@@ -67,7 +67,7 @@ func (p *process) route(hello *tls.ClientHelloInfo) (*Host, routes, Route) {
 	if labels := strings.Split(hello.ServerName, "."); len(labels) == 3 && labels[2] == "mete" {
 		job, name = labels[0], labels[1]
 	}
-	seeks := len(hello.SupportedProtos) > 0 && slices.Contains([]string{introduceProtocol, DirectoryProtocol}, hello.SupportedProtos[0])
+	seeks := len(hello.SupportedProtos) > 0 && slices.Contains([]string{introduceProtocol, DirectoryProtocol, SectionProtocol}, hello.SupportedProtos[0])
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, fits := range []func(*Host) bool{
@@ -91,7 +91,11 @@ func (p *process) route(hello *tls.ClientHelloInfo) (*Host, routes, Route) {
 		h.calls.Add(1)
 		id, route := h.routes.identity(), p.routeTo(h, job, name)
 		if seeks && id.HasSeats() && (route == Ambiguous || route == Unnamed && h.name != "") {
-			return h, routes{services: h.others.services(name), standby: id}, route
+			services := h.others.services(name)
+			if meet := h.routes.services[SectionProtocol]; meet != nil {
+				services[SectionProtocol] = meet
+			}
+			return h, routes{services: services, standby: id}, route
 		}
 		return h, h.routes, route
 	}

@@ -52,7 +52,9 @@ func (h *Host) CallStream(ctx context.Context, id *fleet.Identity, to Target, pu
 	limit := time.AfterFunc(handshakeTimeout, cancel)
 	defer limit.Stop()
 	call := NewCall(id, to, purpose)
-	call.job = subject
+	if call.job = subject; purpose == SectionProtocol {
+		call = meetingCall(id, to, purpose, h.name, subject)
+	}
 	return call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error {
 		if limit.Stop(); call.hearsay && id.Is(*call.Callee) {
 			return ErrSelf

@@ -187,6 +187,10 @@ func TestAPatchThatGivesAnotherListingIsNotBelieved(t *testing.T) {
 	if now.trailer.IsListing(sealNight(t, files, nil, true).listing) {
 		t.Error("another listing was believed")
 	}
+	zipped, writes := now.trailer.splitListing(now.listing)
+	if now.trailer.IsListing(slices.Concat(zipped, []byte("junk"), writes)) {
+		t.Error("a listing with junk after it was believed")
+	}
 }
 
 func FuzzHistory(f *testing.F) {

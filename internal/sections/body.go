@@ -78,6 +78,15 @@ func (s Shelf) create(name state.Name, flags int) *Body {
 }
 
 // draft returns an empty Body that no other writer shares. A run that is about to take over an output may want the same section as the one that has it.
-func (s Shelf) draft(id dataset.Hash) *Body {
-	return s.create(Name(id)+state.Name("-"+rand.Text()[:8]+disk.TempSuffix), os.O_EXCL)
+func (s Shelf) draft(id dataset.Hash) *Body { return s.create(draftName(id), os.O_EXCL) }
+
+func draftName(id dataset.Hash) state.Name {
+	return Name(id) + state.Name("-"+rand.Text()[:8]+disk.TempSuffix)
+}
+
+// dropParts removes what was bought or received of a section that is now kept whole.
+func (s Shelf) dropParts(id dataset.Hash) {
+	for _, suffix := range []state.Name{boughtSuffix, receivedSuffix} {
+		_ = s.folder.FS.Remove(s.folder.Path(Name(id) + suffix)) // or else it is swept later
+	}
 }

@@ -37,7 +37,9 @@ func (s Shelf) Buy(ctx context.Context, section Section, read Read) (*Body, erro
 		} else if section.Sound == nil {
 			return b, nil
 		} else if section.Sound(b) {
-			s.keep(section.ID, b)
+			if s.keep(section.ID, b); !b.onDisk() {
+				b.discard = nil // the part that the disk has taken need not be bought again
+			}
 			return b, nil
 		}
 		b.Close()
@@ -48,6 +50,9 @@ func (s Shelf) Buy(ctx context.Context, section Section, read Read) (*Body, erro
 // fill completes a body. If it fails, what has come outlasts that.
 func (s Shelf) fill(ctx context.Context, b *Body, section Section, read Read) (err error) {
 	have := b.marked()
+	if have == 0 && b.file != nil {
+		_, _ = b.file.WriteAt(make([]byte, 8), b.size) // takes the mark's block while the disk has room
+	}
 	var written atomic.Int64 // to the file
 	written.Store(have)
 	saved := have
@@ -67,8 +72,8 @@ func (s Shelf) fill(ctx context.Context, b *Body, section Section, read Read) (e
 	})
 	defer func() {
 		stop()
-		if saver.Wait(); err != nil {
-			if save(); saved > 0 {
+		if saver.Wait(); err != nil || !b.onDisk() {
+			if save(); err != nil && saved > 0 {
 				b.discard = nil
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,9 @@ type circle struct {
 	points []mesh.Target
 	// needed is how many of them must answer. Several keep a liar, or a node that has only just started, from splitting the circle.
 	needed int
+	// silence is how long a node waits for the answer of one, before it asks the next too.
+	silence time.Duration
+	regions int // see requestHead
 }
 
 const (
@@ -28,8 +32,10 @@ const (
 	region
 	groupOfFleet
 	wholeFleet
+	groupOfKnown
 	groupOfJoin
 	wholeJoin
+	wholeKnown
 )
 
 const (
@@ -39,6 +45,10 @@ const (
 	mostJoinGroups = 16
 	// mostPoints is how many meeting points of a circle a node tries.
 	mostPoints = 24
+	// enoughKnown is how many followers a node must know, for their groups to shield the addresses of --join.
+	enoughKnown = 4
+	// mostRegions is how many have queues to themselves at one meeting point.
+	mostRegions = 16
 )
 
 // region returns the node's own.
@@ -67,10 +77,10 @@ func ranked(points []mesh.Target, s Section) []mesh.Target {
 	return points
 }
 
-// circles returns the node's circles, the narrowest first.
-func (p *Place) circles(ctx context.Context, s Section) (circles []circle) {
+// circles returns the node's circles, the narrowest first. join and known are from search.joined.
+func (p *Place) circles(s Section, join, known []mesh.Target) (circles []circle) {
 	// A group takes its points from the end of the order, since the wider circle has those at the beginning.
-	addGroup := func(name purpose, points []mesh.Target, groups int) {
+	addGroup := func(c circle, points []mesh.Target, groups int) {
 		if groups < 2 {
 			return
 		}
@@ -78,7 +88,6 @@ func (p *Place) circles(ctx context.Context, s Section) (circles []circle) {
 		if own < 0 {
 			own = rand.IntN(groups)
 		}
-		c := circle{name: name, needed: 1}
 		for n := own % groups; n < len(points); n += groups {
 			c.points = append(c.points, points[n])
 		}
@@ -86,24 +95,43 @@ func (p *Place) circles(ctx context.Context, s Section) (circles []circle) {
 		circles = append(circles, c)
 	}
 	near, all := p.members(s)
-	addGroup(groupOfRegion, near, len(near)/groupSize)
-	circles = append(circles, circle{region, near, 3})
+	addGroup(circle{name: groupOfRegion, needed: 1, silence: nearSilence}, near, len(near)/groupSize)
+	circles = append(circles, circle{name: region, points: near, needed: 3, silence: nearSilence})
 	// A large region buys a short section for itself. That costs its members less than a chunk each, and spares all of them the calls to other regions.
 	if len(near) < len(all) && int64(len(near)) < max(s.Chunks(), groupSize) {
 		if len(near) == 0 {
-			addGroup(groupOfFleet, all, len(all)/groupSize)
+			addGroup(circle{name: groupOfFleet, needed: 1, silence: farSilence}, all, len(all)/groupSize)
 		}
-		circles = append(circles, circle{wholeFleet, all, 2})
+		circles = append(circles, circle{name: wholeFleet, points: all, needed: 2, silence: farSilence})
 	}
-	if p.Identity.Self == fleet.NoMember {
-		addresses, _ := p.Network.JoinAddresses(ctx) // the job reports a name that has none
-		var join []mesh.Target
-		for _, address := range addresses {
-			join = append(join, mesh.At(address))
+	// The few nodes of --join answer all of the fleet's introductions too, and cannot take a call from each node in time.
+	// So nodes first meet at the best ranked of those that they know, which is also the best for most others that know it.
+	if len(all) == 0 && len(known) >= enoughKnown {
+		circles = append(circles, circle{groupOfKnown, known[:2], 1, farSilence, mostRegions})
+	} else { // these are silent for longer, since all are calling them
+		addGroup(circle{name: groupOfJoin, needed: 1, silence: 2 * farSilence, regions: mostRegions}, join, min(len(join), mostJoinGroups))
+	}
+	return append(circles, circle{wholeJoin, join, 2, farSilence, buyingRegions(s.Chunks(), p.Roster.Seats)})
+}
+
+// buyingRegions is how many regions of a fleet with no roster may buy a section for themselves, at less than a chunk for each node.
+func buyingRegions(chunks int64, nodes int) int {
+	return int(min(int64(nodes)/max(chunks, groupSize), mostRegions))
+}
+
+// joined returns the addresses of --join, and the other followers that this one has met, each in the order of a section. A member has neither.
+func (s *search) joined(ctx context.Context) (join, known []mesh.Target) {
+	if s.Identity.Self != fleet.NoMember {
+		return nil, nil
+	}
+	addresses, _ := s.Network.JoinAddresses(ctx) // the job reports a name that has none
+	for _, address := range addresses {
+		join = append(join, mesh.At(address))
+	}
+	for _, address := range s.host.Known(mesh.MaxDirectory) {
+		if !slices.Contains(addresses, address) {
+			known = append(known, mesh.At(address))
 		}
-		join = ranked(join, s)
-		addGroup(groupOfJoin, join, min(len(join), mostJoinGroups))
-		circles = append(circles, circle{wholeJoin, join, 2})
 	}
-	return circles
+	return ranked(join, s.section), ranked(known, s.section)
 }

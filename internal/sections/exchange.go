@@ -26,7 +26,7 @@ const (
 	// It loses only time with its place, since another node goes on at the same byte.
 	leastTurn, longestTurn = 5 * time.Second, time.Minute
 
-	// A meeting point has so many queues, of which so many were begun by one member or by followers, and each of so many nodes.
+	// A meeting point has so many queues, of which so many were begun by one member, and half by followers. Each has so many nodes.
 	mostQueues, queuesEach, queueLength = 256, 8, 256
 	// queueLife is how long a queue outlasts its latest caller.
 	queueLife = 10 * time.Minute
@@ -37,6 +37,7 @@ type Exchange struct {
 	shelf Shelf
 	host  *mesh.Host
 	place atomic.Pointer[Place]
+	held  atomic.Pointer[heldSection]
 
 	mu       sync.Mutex
 	searches []*search
@@ -90,23 +91,26 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 	defer end()
 	c := &call{key: string(from.Key), end: end}
 	awaited := x.awaitable(r) // first, since a search ends only once its section is on the shelf
-	body := x.shelf.Peek(r.Section)
+	var body *Body
+	if from.Route != mesh.Unnamed || x.host.Name() == "" { // for another dataset this node is only a meeting point
+		body = x.peek(r.Section)
+	}
 	defer func() {
 		if body != nil {
 			body.Close()
 		}
 	}()
 	admitted := (body != nil || awaited != nil) && x.admit(c, r.Purpose)
-	var referrals []referral
+	var refused refusal
 	if r.Purpose >= firstCircle {
-		referrals = x.meet(r, c.key, askerOf(r, from, conn), !admitted)
+		refused = x.meet(r, c.key, askerOf(r, from, conn), !admitted)
 	}
 	if !admitted {
 		v := lacking
 		if body != nil || awaited != nil {
 			v = busy
 		}
-		conn.Write(encodeRefusal(v, referrals)) // a caller that has gone needs no answer
+		conn.Write(refused.encode(v)) // a caller that has gone needs no answer
 		return
 	}
 	defer x.dismiss(c)
@@ -122,8 +126,8 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 		case <-ctx.Done():
 			return
 		}
-		if body = x.shelf.Peek(r.Section); body == nil {
-			conn.Write(encodeRefusal(lacking, nil))
+		if body = x.peek(r.Section); body == nil {
+			conn.Write(refusal{}.encode(lacking))
 			return
 		}
 	}
@@ -142,12 +146,12 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 }
 
 // awaitable returns this node's search that a caller may wait for, if any. A node waits only for one that asked the same
-// meeting point before it, or for one that is buying, and it never goes back to an earlier meeting point. So no honest nodes wait in a ring.
+// meeting point before it, and it never goes back to an earlier meeting point. So no honest nodes wait in a ring.
 func (x *Exchange) awaitable(r request) *search {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, s := range x.searches {
-		if s.section.ID == r.Section && (r.Purpose == following && s.id == r.Search || r.Purpose >= firstCircle && s.buying.Load()) {
+		if s.section.ID == r.Section && r.Purpose == following && s.id == r.Search {
 			return s
 		}
 	}
@@ -196,6 +200,7 @@ type queue struct {
 	founder string // as a call's key
 	used    time.Time
 	askers  []*asker
+	leaves  int // so many more have asked, whom nobody can call
 }
 
 type asker struct {
@@ -218,7 +223,7 @@ func askerOf(r request, from mesh.Remote, conn net.Conn) *asker {
 }
 
 // meet puts a node in its circle's queue. If refer is set, it returns earlier nodes for it to wait for: first its parent in a tree, and then others in case that fails.
-func (x *Exchange) meet(r request, key string, a *asker, refer bool) (referrals []referral) {
+func (x *Exchange) meet(r request, key string, a *asker, refer bool) (answer refusal) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	q := x.queueFor(r, key)
@@ -230,10 +235,23 @@ func (x *Exchange) meet(r request, key string, a *asker, refer bool) (referrals 
 			q.askers = append(q.askers, a)
 		}
 	}
-	// A member calls no address that is only a follower's word.
-	earlier := slices.DeleteFunc(slices.Clone(q.askers[:place]), func(old *asker) bool { return a.member && !old.member })
+	earlier := slices.Clone(q.askers[:place])
+	var regions []string // that have their own queues
+	for _, old := range q.askers {
+		if len(regions) < int(r.Regions) && !slices.Contains(regions, old.region) {
+			regions = append(regions, old.region)
+		}
+	}
+	earlier = slices.DeleteFunc(earlier, func(old *asker) bool {
+		return a.member && !old.member || // a member calls no address that is only a follower's word
+			old.region != a.region && slices.Contains(regions, a.region)
+	})
+	if answer.place = len(earlier); !a.reached {
+		answer.place += q.leaves
+		q.leaves++
+	}
 	if len(earlier) == 0 || !refer {
-		return nil
+		return answer
 	}
 	parent := slices.IndexFunc(earlier, func(old *asker) bool { return old.referred < fanout && old.region == a.region })
 	if parent < 0 {
@@ -243,11 +261,11 @@ func (x *Exchange) meet(r request, key string, a *asker, refer bool) (referrals 
 		earlier[parent].referred++
 	}
 	for _, n := range []int{parent, len(earlier) - 1, rand.IntN(len(earlier))} {
-		if n >= 0 && !slices.Contains(referrals, earlier[n].referral) {
-			referrals = append(referrals, earlier[n].referral)
+		if n >= 0 && !slices.Contains(answer.referrals, earlier[n].referral) {
+			answer.referrals = append(answer.referrals, earlier[n].referral)
 		}
 	}
-	return referrals
+	return answer
 }
 
 // queueFor finds or begins a queue. A caller that begins many pushes out only its own. The lock is held.
@@ -259,7 +277,7 @@ func (x *Exchange) queueFor(r request, key string) *queue {
 	switch {
 	case leaving >= 0:
 		q = x.queues[leaving]
-	case len(own) >= queuesEach:
+	case key != "" && len(own) >= queuesEach, len(own) >= mostQueues/2:
 		leaving = slices.Index(x.queues, own[0])
 	case len(x.queues) >= mostQueues:
 		leaving = 0

@@ -7,16 +7,18 @@ import (
 	"math"
 
 	"mete/internal/dataset"
+	"mete/internal/mesh"
 )
 
 // Protocol is the ALPN name of a call for a section. The caller sends one request, and the callee one answer. Numbers are big-endian.
 //
-//	request  the section's ID (32 bytes), a purpose (1), a search (8), the size (8) and the length (8) of what the caller has of it, its address, its region
+//	request  the section's ID (32 bytes), a purpose (1), a search (8), the size (8) and the length (8) of what the caller has of it,
+//	         a number of regions (1), its address, its region
 //	answer   a verdict (1). After coming, another answer follows. After sending, the size (8), an offset (8), and the bytes from there on.
-//	         After lacking or busy, a count (1) and so many referrals, each a member's index (4), a search (8) and an address
+//	         After lacking or busy, the caller's place (1), a count (1) and so many referrals, each a member's index (4), a search (8) and an address
 //
 // An address or a region is its length (1) and its text.
-const Protocol = "mete-section"
+const Protocol = mesh.SectionProtocol
 
 // A purpose says why a node calls. Those from firstCircle on ask the callee, as the meeting point of that circle, who else wants the section.
 type purpose byte
@@ -32,7 +34,7 @@ type verdict byte
 const (
 	lacking verdict = iota
 	busy            // the callee has the section, and too many callers
-	coming          // the callee is getting the section, and the caller may wait
+	coming          // the callee is getting the section, and the caller that follows it may wait
 	sending
 )
 
@@ -46,6 +48,8 @@ type requestHead struct {
 	Purpose    purpose
 	Search     uint64 // the callee's when following, and otherwise the caller's own
 	Size, Have int64
+	// Regions is how many regions may each have a queue to themselves. The nodes of any further ones wait for any region's.
+	Regions uint8
 }
 
 // A span follows the verdict sending.
@@ -82,26 +86,33 @@ func readRequest(in *bufio.Reader) (r request, err error) {
 	return r, err
 }
 
-func encodeRefusal(v verdict, referrals []referral) []byte {
-	b := []byte{byte(v), byte(len(referrals))}
-	for _, r := range referrals {
-		b = appendText(appendFixed(b, r.referralHead), r.address)
+// A refusal follows the verdicts lacking and busy.
+type refusal struct {
+	place     int // how many nodes are before the caller in its queue
+	referrals []referral
+}
+
+func (r refusal) encode(v verdict) []byte {
+	b := []byte{byte(v), byte(min(r.place, math.MaxUint8)), byte(len(r.referrals))}
+	for _, to := range r.referrals {
+		b = appendText(appendFixed(b, to.referralHead), to.address)
 	}
 	return b
 }
 
-func readReferrals(in *bufio.Reader) ([]referral, error) {
-	count, err := in.ReadByte()
-	referrals := make([]referral, min(count, mostReferrals))
+func readRefusal(in *bufio.Reader) (refusal, error) {
+	var head [2]byte
+	_, err := io.ReadFull(in, head[:])
+	referrals := make([]referral, min(head[1], mostReferrals))
 	for n := 0; n < len(referrals) && err == nil; n++ {
 		if err = binary.Read(in, binary.BigEndian, &referrals[n].referralHead); err == nil {
 			referrals[n].address, err = readText(in)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return refusal{}, err
 	}
-	return referrals, nil
+	return refusal{int(head[0]), referrals}, nil
 }
 
 func appendFixed(b []byte, value any) []byte {

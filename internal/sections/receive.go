@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/mesh"
+	"mete/internal/throttle"
 )
 
 // A sender keeps its turn while it brings one part in fairShare of the section in each fairTime. A slower one gives way to any other, which goes on where it stopped.
@@ -19,7 +20,9 @@ const fairShare, fairTime = 16, time.Second
 type receiver struct {
 	shelf   Shelf
 	section Section
-	found   func() // is called once the section is complete and sound
+	// fairBytes is what a sender must bring in each fairTime. This node's own limit on bandwidth may allow little.
+	fairBytes int64
+	found     func() // is called once the section is complete and sound
 
 	turn chan struct{} // whoever holds it may use body and senders
 
@@ -29,15 +32,33 @@ type receiver struct {
 
 	mu         sync.Mutex
 	size, have int64
-	callers    int    // that hold the turn, or wait for it
-	cut        func() // ends the call that holds it
-	fairUntil  time.Time
+	callers    int       // that hold the turn, or wait for it
+	cut        func()    // ends the call that holds it
+	fairUntil  time.Time // for the call that holds it
+	flowsUntil time.Time // which a new call does not put off, or liars could take turns for ever
 	fairFrom   int64
 	shunned    []mesh.Target
 }
 
-func (r *receiver) init(shelf Shelf, section Section) {
-	r.shelf, r.section, r.turn = shelf, section, make(chan struct{}, 1)
+// receivedSuffix names what has come of a section when its search was stopped. The size of the whole follows those bytes.
+const receivedSuffix = "-received"
+
+// init takes over what an earlier search has received. None of that is durable or trusted: the hash judges the whole.
+func (r *receiver) init(shelf Shelf, section Section, limit *throttle.Throttle) {
+	r.shelf, r.section, r.turn, r.fairBytes = shelf, section, make(chan struct{}, 1), min(section.Size/fairShare, int64(limit.Within(fairTime/2)))
+	name, folder := draftName(section.ID), shelf.folder
+	if folder.FS.Rename(folder.Path(Name(section.ID)+receivedSuffix), folder.Path(name)) != nil {
+		return
+	}
+	var size [8]byte
+	if r.body = shelf.create(name, 0); r.body.file != nil {
+		if end, err := r.body.file.Size(); err == nil && end > int64(len(size)) {
+			r.have = end - int64(len(size))
+			_, _ = r.body.file.ReadAt(size[:], r.have) // no sender has a size of zero
+			r.size = int64(binary.BigEndian.Uint64(size[:]))
+		}
+	}
+	r.senders = []mesh.Target{mesh.At("")} // who takes the blame for a wrong beginning
 }
 
 func (r *receiver) held() (size, have int64) {
@@ -50,6 +71,13 @@ func (r *receiver) active() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.callers > 0
+}
+
+// flows reports whether the section is coming at a fair pace.
+func (r *receiver) flows() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.callers > 0 && time.Now().Before(r.flowsUntil)
 }
 
 func (r *receiver) shuns(sender mesh.Target) bool {
@@ -83,7 +111,11 @@ func (r *receiver) take(ctx context.Context, sender mesh.Target, head *bufio.Rea
 	if r.whole {
 		return nil
 	}
-	r.change(func() { r.cut, r.fairUntil = cut, time.Now().Add(fairTime) })
+	r.change(func() {
+		if r.cut, r.fairUntil = cut, time.Now().Add(fairTime); r.flowsUntil.IsZero() {
+			r.flowsUntil = r.fairUntil
+		}
+	})
 	defer r.change(func() { r.cut = nil })
 	in := io.MultiReader(io.LimitReader(head, int64(head.Buffered())), rest)
 	var sent span
@@ -105,8 +137,8 @@ func (r *receiver) take(ctx context.Context, sender mesh.Target, head *bufio.Rea
 		r.body.write(buf[:n], have)
 		have += int64(n)
 		r.change(func() {
-			if r.have = have; have-r.fairFrom > sent.Size/fairShare {
-				r.fairFrom, r.fairUntil = have, time.Now().Add(fairTime)
+			if r.have = have; have-r.fairFrom > r.fairBytes {
+				r.fairFrom, r.fairUntil, r.flowsUntil = have, time.Now().Add(fairTime), time.Now().Add(fairTime)
 			}
 		})
 		if err != nil && have < sent.Size {
@@ -137,10 +169,17 @@ func (r *receiver) startOver() {
 	r.change(func() { r.size, r.have = 0, 0 })
 }
 
-// end follows the last call. It returns the section, if that has come.
+// end follows the last call. It returns the section if that has come, and otherwise leaves what has for the next search.
 func (r *receiver) end() *Body {
-	if !r.whole {
-		r.startOver()
+	if r.whole {
+		return r.body
 	}
-	return r.body
+	if b := r.body; b != nil && r.have > 0 {
+		b.write(binary.BigEndian.AppendUint64(nil, uint64(r.size)), r.have)
+		if folder := r.shelf.folder; b.onDisk() && b.file.Truncate(r.have+8) == nil {
+			_ = folder.FS.Rename(b.path, folder.Path(Name(r.section.ID)+receivedSuffix)) // or else the next search begins anew
+		}
+	}
+	r.startOver()
+	return nil
 }

@@ -9,7 +9,9 @@
 //	messages.go  what two nodes say to each other
 //	exchange.go  answers other nodes: sends sections, and introduces the nodes that want the same one
 //	circles.go   at which nodes they meet
-//	search.go    asks other nodes, and decides when to buy
+//	search.go    asks other nodes, and buys if that fails
+//	round.go     goes from one meeting point to the next, and decides how long to wait at each
+//	held.go      keeps in memory a section that the disk has refused
 //	receive.go   takes a section from one node after another
 package sections
 

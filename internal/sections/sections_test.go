@@ -1,6 +1,7 @@
 package sections
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/ed25519"
@@ -12,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +24,7 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/mesh"
 	"mete/internal/mesh/memnet"
+	"mete/internal/source"
 	"mete/internal/state"
 )
 
@@ -40,6 +43,8 @@ type site struct {
 	section Section
 	billed  atomic.Int64
 	nodes   []*node
+	// datasets has the names that nodes are to give theirs.
+	datasets map[string]string
 }
 
 type node struct {
@@ -89,6 +94,9 @@ func (s *site) add(name string, p Place) {
 	p.Network.Transport, p.Network.Listen = s.net.Machine(name), ":7000"
 	host := must(mesh.NewHost(p.Network))
 	s.Cleanup(host.Close)
+	if dataset := s.datasets[name]; dataset != "" {
+		host = host.Dataset(dataset)
+	}
 	if err := host.Stay(p.Identity); err != nil {
 		s.Fatal(err)
 	}
@@ -125,6 +133,17 @@ func (s *site) join(nodes int, addresses ...string) {
 		access := must(fleet.NewAccess(fleet.Files{Roster: func() (*fleet.Roster, error) { return roster, nil },
 			Credential: func() (*fleet.Credential, error) { return secret.Issue(name) }}))
 		s.add(name, Place{Roster: roster, Identity: must(access.Identity(roster, nil)), Region: fmt.Sprint(n % 3), Network: mesh.Network{Join: addresses}})
+	}
+}
+
+// acquaint has each node with no roster know all the others.
+func (s *site) acquaint() {
+	for _, n := range s.nodes {
+		for _, other := range s.nodes {
+			if other != n {
+				n.host.HearOf([]string{must(s.net.Machine(n.name).LookupHost(s.Context(), other.name))[0] + ":7000"})
+			}
+		}
 	}
 }
 
@@ -210,6 +229,16 @@ func TestTheOneNodeToJoinIsNoObstacle(t *testing.T) {
 			s.nodes[0].host.HearOf([]string{"n1:7000"})
 			s.net.Refuse("n0", "n1")
 		}, startsWithin + 2*time.Second, 1},
+		"if it has died, and the others know each other": {func(s *site) {
+			s.acquaint()
+			s.nodes = s.nodes[1:]
+			s.net.Refuse("n0")
+		}, time.Second / 2, 1},
+		"if it is frozen, and the others know each other": {func(s *site) {
+			s.acquaint()
+			s.nodes = s.nodes[1:]
+			s.net.Pause("n0")
+		}, 2 * time.Second, 2},
 		"if it starts last": {func(s *site) {
 			s.nodes = s.nodes[1:]
 			s.net.Refuse("n0")
@@ -225,6 +254,44 @@ func TestTheOneNodeToJoinIsNoObstacle(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheNodeToJoinNeedNotHaveTheDataset(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		s.datasets = map[string]string{"n0": "other", "n1": "ours", "n2": "ours", "n3": "ours"}
+		s.join(4, "n0:7000")
+		s.nodes[0].shelf.Put(s.section.ID, s.content()) // which is not for them
+		took := s.get(0, s.nodes[1:]...)
+		if s.billed.Load() == 0 {
+			t.Error("another dataset's shelf was offered")
+		}
+		s.expect(took, chunks*chunkTime+time.Second/10, 1)
+	})
+}
+
+// The nodes to join are far too busy for a call from each node, and the regions are 60 to 140 ms apart.
+func TestAFleetWithNoRosterSparesItsNodesToJoinAndItsLongLinks(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		s.section.ChunkSize = len(s.seal) / 8 // so a copy for each region costs less than a chunk for each node
+		s.join(3*groupSize+3, "n0:7000", "n1:7000", "n2:7000")
+		s.acquaint()
+		var calls atomic.Int64
+		for i, n := range s.nodes {
+			s.net.Locate(n.name, fmt.Sprint(i%3), []time.Duration{10, 20, 50}[i%3]*time.Millisecond)
+			if i < 3 {
+				n.host.Handle(Protocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
+					calls.Add(1)
+					n.answer(ctx, from, conn)
+				})
+			}
+		}
+		s.expect(s.get(0, s.nodes[3:]...), 2*time.Second, 6)
+		if calls.Load() > int64(len(s.nodes))/2 {
+			t.Errorf("the nodes to join were called %d times", calls.Load())
+		}
+	})
 }
 
 // lies are what a node can answer in place of the truth.
@@ -245,9 +312,9 @@ var lies = map[string]func(s *site, conn net.Conn){
 	"a section without end": func(s *site, conn net.Conn) { conn.Write(appendFixed([]byte{byte(sending)}, span{Size: 1 << 60})) },
 	"a promise":             func(s *site, conn net.Conn) { conn.Write([]byte{byte(coming)}); io.Copy(io.Discard, conn) },
 	"silence":               func(s *site, conn net.Conn) { io.Copy(io.Discard, conn) },
-	"always busy":           func(s *site, conn net.Conn) { conn.Write(encodeRefusal(busy, nil)) },
+	"always busy":           func(s *site, conn net.Conn) { conn.Write(refusal{place: 255}.encode(busy)) },
 	"false referrals": func(s *site, conn net.Conn) {
-		conn.Write(encodeRefusal(lacking, []referral{{referralHead{Member: 1 << 20}, ""}, {referralHead{Member: callee}, ""}, {referralHead{Member: fleet.NoMember}, "nowhere:1"}}))
+		conn.Write(refusal{3, []referral{{referralHead{Member: 1 << 20}, ""}, {referralHead{Member: callee}, ""}, {referralHead{Member: fleet.NoMember}, "nowhere:1"}}}.encode(lacking))
 	},
 }
 
@@ -283,6 +350,101 @@ func TestAKilledBuyerIsReplacedByOne(t *testing.T) {
 		time.Sleep(chunks * chunkTime / 8)
 		s.expect(s.get(0, s.nodes[1:]...), 2*chunks*chunkTime, 2)
 	})
+}
+
+func TestAStalledBuyerCostsTheOthersASecondOrTwo(t *testing.T) {
+	for name, c := range map[string]struct {
+		fleet  func(*site)
+		frozen bool
+	}{
+		"slow, in a roster":   {func(s *site) { s.roster(6, 1) }, false},
+		"frozen, in a roster": {func(s *site) { s.roster(6, 1) }, true},
+		"slow, with none":     {func(s *site) { s.join(6, "n5:7000") }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				s := newSite(t)
+				c.fleet(s)
+				first := s.nodes[0]
+				go first.Get(t.Context(), first.shelf, s.section, func(ctx context.Context, _ int64, _ []byte, _ func(int)) error {
+					<-ctx.Done()
+					return ctx.Err()
+				}, nil)
+				if time.Sleep(time.Second / 10); c.frozen {
+					defer time.AfterFunc(time.Second/10, func() { s.net.Pause(first.name) }).Stop()
+				}
+				s.expect(s.get(0, s.nodes[1:]...), purchase-time.Second/10, 1)
+			})
+		})
+	}
+}
+
+// A purchase takes 20 s, so the nodes at the places 1, 2 and 3 buy too.
+func TestASlowVaultMakesFewNodesBuy(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		s.roster(12, 1)
+		s.section.ChunkSize = 1 // which makes each node's patience long
+		var buyers atomic.Int64
+		var running sync.WaitGroup
+		for _, n := range s.nodes {
+			running.Go(func() {
+				must(n.Get(t.Context(), n.shelf, s.section, func(_ context.Context, off int64, buf []byte, _ func(int)) error {
+					copy(buf, s.seal[off:])
+					return nil
+				}, func() error {
+					buyers.Add(1)
+					time.Sleep(20 * time.Second)
+					return nil
+				})).Close()
+			})
+		}
+		if running.Wait(); buyers.Load() > 4 {
+			t.Errorf("%d nodes have bought", buyers.Load())
+		}
+	})
+}
+
+func TestANodeThatMayNotBuyWaitsForOneThatDoes(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		s.roster(2, 1)
+		first, capped := s.nodes[0], s.nodes[1]
+		go first.Get(t.Context(), first.shelf, s.section, s.read, func() error { time.Sleep(2 * deputyWait); return nil })
+		time.Sleep(time.Second / 10)
+		must(capped.Get(t.Context(), capped.shelf, s.section, func(context.Context, int64, []byte, func(int)) error { return source.ErrCeiling }, nil)).Close()
+	})
+}
+
+func TestATransferResumes(t *testing.T) {
+	for name, spoil := range map[string]bool{"after a stop": false, "unless the disk has spoilt it": true} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				s := newSite(t)
+				s.roster(2, 1)
+				sender, n := s.nodes[0], s.nodes[1]
+				sender.host.Handle(Protocol, func(_ context.Context, _ mesh.Remote, conn net.Conn) {
+					readRequest(bufio.NewReader(conn))
+					conn.Write(append(appendFixed([]byte{byte(sending)}, span{Size: s.section.Size}), s.content()[:1000]...))
+					io.Copy(io.Discard, conn)
+				})
+				ctx, stop := context.WithTimeout(t.Context(), firstPoll/2)
+				defer stop()
+				if _, err := n.Get(ctx, n.shelf, s.section, s.read, nil); err == nil {
+					t.Fatal("it has finished")
+				}
+				// The sender's beginning is now wrong, so only a node that goes on from its own can do without the vault.
+				content := slices.Concat(make([]byte, 1000), s.content()[1000:])
+				if path := (Name(s.section.ID) + receivedSuffix).In(state.Dir(n.out)); spoil {
+					content = s.content()
+					os.WriteFile(path, slices.Concat([]byte("rot"), must(os.ReadFile(path))[3:]), 0o600)
+				}
+				sender.shelf.Put(s.section.ID, content)
+				sender.host.Handle(Protocol, sender.answer)
+				s.expect(s.get(0, n), time.Second, map[bool]int64{true: 1}[spoil])
+			})
+		})
+	}
 }
 
 func TestANodeWithNoPeerFinishes(t *testing.T) {
@@ -347,13 +509,14 @@ func TestADiskThatTakesNothingStopsNothing(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		s := newSite(t)
 		s.roster(2, 1)
-		for _, n := range s.nodes { // the first buys, and can pass nothing on
+		for _, n := range slices.Concat(s.nodes, s.nodes) {
 			os.Remove(state.Dir(n.out))
 			b := must(n.Get(t.Context(), n.shelf, s.section, s.read, nil))
 			if !bytes.Equal(b.Bytes(), s.content()) {
 				t.Error("the bytes are wrong")
 			}
 		}
+		s.expect(0, 0, 1)
 	})
 }
 

@@ -1,6 +1,7 @@
 package nightly
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -21,6 +22,11 @@ const namesChunks = 8
 
 // publishNames publishes a release that has one chunk of data, and more links, whose targets do not compress.
 func (r releaser) publishNames(name string, times int) {
+	r.writeNames(name, times)
+	r.Mete("publish", filepath.Join(r.Dir, "src"), r.repository(), "--as", name, "--chunk-size", fmt.Sprint(ChunkSize))
+}
+
+func (r releaser) writeNames(name string, times int) {
 	r.WriteFile("src/db", []byte(name))
 	for n := range times * namesChunks {
 		var target []string
@@ -29,7 +35,6 @@ func (r releaser) publishNames(name string, times int) {
 		}
 		r.Must(os.Symlink(filepath.Join(target...), filepath.Join(r.Dir, "src", fmt.Sprint(name, n))))
 	}
-	r.Mete("publish", filepath.Join(r.Dir, "src"), r.repository(), "--as", name, "--chunk-size", fmt.Sprint(ChunkSize))
 }
 
 // expectSealBill fails if the vault has served more chunks of seals since the last bill.
@@ -113,35 +118,84 @@ func TestAgentsBuyEachListOfFilesOnce(t *testing.T) {
 
 func TestGetsThatStartTogetherBuyOneListOfFiles(t *testing.T) {
 	t.Parallel()
-	eachKindOfFleet(t, func(r releaser, nodes Peers) {
+	for name, flags := range map[string]func(releaser) []string{
+		"in a repository": func(r releaser) []string {
+			r.publishNames("A", 2)
+			return r.flags
+		},
+		"under --seal URL": func(r releaser) []string {
+			r.writeNames("A", 2)
+			r.Vault.Put("db", []byte("A"))
+			return append(r.flags[2:], r.sealElsewhere("src")...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachKindOfFleet(t, func(r releaser, nodes Peers) {
+				nodes.Get(flags(r)...)
+				nodes.AwaitExit(0)
+				r.expectSealBill("for all", oneList(2, len(nodes)))
+			})
+		})
+	}
+}
+
+// sealElsewhere seals a folder, and returns the flags that name the seal in the vault.
+func (r releaser) sealElsewhere(folder string) []string {
+	seal := filepath.Join(r.Dir, "made.seal")
+	r.Mete("seal", "--from", filepath.Join(r.Dir, folder), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+	content, err := os.ReadFile(seal)
+	r.Must(err)
+	r.Vault.Put("elsewhere/release.seal", content)
+	return []string{"--seal", r.Vault.URL("seal") + "elsewhere/release.seal"}
+}
+
+func TestAGetThatMayNotBuyTheListTakesItFromLaterNodes(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		r := releaser{f, []string{"--release", "current"}}
 		r.publishNames("A", 2)
-		nodes.Get(r.flags...)
-		nodes.AwaitExit(0)
-		r.expectSealBill("for all", oneList(2, len(nodes)))
+		capped := f.Followers(1)
+		capped.Get(append(r.flags, "--max-reads", "6")...)
+		capped.Await(`"event":"waiting"`)
+		f.Peers.Agent(r.flags...)
+		capped.Await(`"event":"done"`)
 	})
 }
 
 func TestAStoppedNodeKeepsWhatItHasBoughtOfASeal(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		r := releaser{f, []string{"--release", "current"}}
-		r.publishNames("A", 2)
-		stalled := make(chan struct{}, 1)
-		r.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
-			vault.ServeHTTP(&stallingAnswer{ResponseWriter: w, left: 2 * namesChunks * ChunkSize, stall: func() {
-				stalled <- struct{}{}
-				<-req.Context().Done()
-			}}, req)
+	for name, c := range map[string]struct {
+		publish     func(releaser) (flags []string)
+		stall, rest int // in chunks
+	}{
+		"the list": {func(r releaser) []string { r.publishNames("A", 2); return nil }, 2 * namesChunks, namesChunks + 2},
+		"the direct rule's table": {func(r releaser) []string {
+			r.WriteFile("src/db", Chunks(4*ChunkSize/sha256.Size, "A"))
+			r.Mete("publish", filepath.Join(r.Dir, "src"), r.repository(), "--as", "A", "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(ChunkSize))
+			return []string{"--rule", "direct"}
+		}, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				r := releaser{f, []string{"--release", "current"}}
+				r.flags = append(r.flags, c.publish(r)...)
+				stalled := make(chan struct{}, 1)
+				r.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+					vault.ServeHTTP(&stallingAnswer{ResponseWriter: w, left: c.stall * ChunkSize, stall: func() {
+						stalled <- struct{}{}
+						<-req.Context().Done()
+					}}, req)
+				})
+				r.Peers.Get(r.flags...)
+				<-stalled
+				time.Sleep(time.Second)
+				r.Peers[0].Stop()
+				r.Vault.Intercept(nil)
+				r.Vault.TakeBill()
+				r.Peers.Get(r.flags...)
+				r.Peers.AwaitExit(0)
+				r.expectSealBill("after the stop", c.rest)
+			})
 		})
-		r.Peers.Get(r.flags...)
-		<-stalled
-		time.Sleep(time.Second)
-		r.Peers[0].Stop()
-		r.Vault.Intercept(nil)
-		r.Vault.TakeBill()
-		r.Peers.Get(r.flags...)
-		r.Peers.AwaitExit(0)
-		r.expectSealBill("after the stop", namesChunks+2)
-	})
+	}
 }
 
 // A stallingAnswer sends so many bytes of a body, and breaks off once stall returns.

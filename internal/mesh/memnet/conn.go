@@ -3,6 +3,7 @@ package memnet
 import (
 	"bytes"
 	"io"
+	"math/bits"
 	"net"
 	"os"
 	"syscall"
@@ -12,6 +13,9 @@ import (
 // window is how many bytes may be unread before a writer blocks.
 const window = 256 << 10
 
+// firstWindow is how many bytes TCP sends before it hears from the other end.
+const firstWindow = 14600
+
 // A conn is one end of a connection.
 type conn struct {
 	machine *Machine
@@ -19,6 +23,7 @@ type conn struct {
 	peer    *conn
 	resets  int // the machine's, when this began
 
+	sent            int
 	inbox           []segment
 	unread          int // bytes in inbox
 	readBy, writeBy time.Time
@@ -112,7 +117,9 @@ func (c *conn) Write(b []byte) (written int, err error) {
 }
 
 func (c *conn) send(data []byte) {
-	c.peer.inbox = append(c.peer.inbox, segment{data, time.Now().Add(Latency)})
+	c.sent += len(data)
+	rounds := bits.Len(uint(1+c.sent/firstWindow)) - 1 // of slow start, which doubles the window in each round trip
+	c.peer.inbox = append(c.peer.inbox, segment{data, time.Now().Add(Latency + time.Duration(1+2*rounds)*c.machine.delayTo(c.peer.machine))})
 	c.peer.unread += len(data)
 	c.peer.changed.raise()
 }

@@ -34,7 +34,9 @@ type Machine struct {
 	side      int // of the partition; 0 reaches all
 	paused    bool
 	refusing  bool
-	resets    int // see Reset
+	resets    int           // see Reset
+	region    string        // see Locate
+	remote    time.Duration // how far that is from the middle of the network
 }
 
 // New returns a Net with no machines and no faults.
@@ -54,6 +56,19 @@ func (n *Net) machine(name string) *Machine {
 		n.machines[n.machines[name].ip.String()] = n.machines[name]
 	}
 	return n.machines[name]
+}
+
+// Locate puts a machine in a region. Between two regions bytes take the sum of their distances longer, and connections begin with TCP's slow start.
+func (n *Net) Locate(name, region string, distance time.Duration) {
+	n.set([]string{name}, func(m *Machine) { m.region, m.remote = region, distance })
+}
+
+// delayTo is what Locate adds to Latency.
+func (m *Machine) delayTo(other *Machine) time.Duration {
+	if m.region == other.region {
+		return 0
+	}
+	return m.remote + other.remote
 }
 
 // Partition holds up all traffic between machines on different sides, until Heal. Nothing is lost,
@@ -174,13 +189,14 @@ func (m *Machine) DialContext(ctx context.Context, network, addr string) (net.Co
 	if err != nil {
 		return nil, err
 	}
-	n, answered := m.net, time.Now().Add(2*Latency)
+	n := m.net
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	to := m
 	if host != "localhost" {
 		to = n.machine(host)
 	}
+	answered := time.Now().Add(2 * (Latency + m.delayTo(to)))
 	for time.Now().Before(answered) && ctx.Err() == nil {
 		n.wait(ctx.Done(), answered)
 	}
