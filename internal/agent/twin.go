@@ -4,6 +4,7 @@ package agent
 // the writes that differ. A twin is the first thing to give up its room, and nothing is pruned for one.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pacing "mete/internal/background"
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -123,14 +125,13 @@ func (a *agent) fillTwin(ctx context.Context, root string, worthCopying func(str
 	if err != nil {
 		return err
 	}
-	began := time.Now()
+	stints := pacing.BeginStints()
+	defer stints.End()
 	return replica.BuildTwin(root, store.TwinPlan{Copy: worthCopying, Link: a.HardLinks, Overrides: overrides, Step: func() error {
 		if a.versions.freeUnder(8) {
 			return errNoRoomForTwin
 		}
-		err := a.Checks.Rest(ctx, time.Since(began))
-		began = time.Now()
-		return err
+		return cmp.Or(stints.Step(func(worked time.Duration) error { return a.Checks.Rest(ctx, worked) }), ctx.Err())
 	}})
 }
 

@@ -46,3 +46,10 @@ func eachThread(change func(id int)) {
 		}
 	}
 }
+
+// threadTime is how much processor time the calling thread has used, or zero if that is unknown.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
+}

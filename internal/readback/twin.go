@@ -60,7 +60,9 @@ func (h *History) surveyTwin(ctx context.Context, layout *dataset.Layout, origin
 		}
 		f, name := was, layout.Files.At(int(was.file)).Name
 		path, wire := disk.Join(folder, name), len(twin.watched)
-		if f.mark = h.marks.Of(path, f.size >= LargeFile); f.mark == 0 || f.mark == was.mark { // a link needs no record of its own
+		if info, exists, _ := disk.StatIn(disk.OS, folder, name); !exists || info.Links > 1 { // a link needs no record of its own
+			continue
+		} else if f.mark = h.marks.Of(path, f.size >= LargeFile); f.mark == 0 || f.mark == was.mark {
 			continue
 		}
 		watched := f.size >= LargeFile && twin.wires.Lay(wire, path, true)
