@@ -192,6 +192,7 @@ func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, 
 		}
 		return untilChanged{err}
 	}
+	a.foresee(ctx, s, []source.Page{sign})
 	s.useSource(s.peer.Source)
 	l, err := resolve.Release(source.WithOnRetry(ctx, a.retries), s.peer.Source, a.versions.billed(s.terms), a.versions.locked(), a.Log)
 	s.setListing(l)

@@ -74,27 +74,60 @@ type batch struct {
 
 const keyBytes, sumBytes = 8, len(digest.Sum{})
 
-// ReadAhead begins the next job's pass, in the background. files is given the size of the largest file that is of use, and yields the names
-// and sizes of those in a folder, in order, with whether the job's link to each is there already.
-// Nothing is read under Fresh, or unless this History has seen a copy published. EndAhead must follow, whether or not there is such a job.
-func (h *History) ReadAhead(fsys disk.FS, folder string, files func(largest int64) iter.Seq2[dataset.File, bool]) {
-	h.EndAhead()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.Fresh > 0 || h.hashFile == nil {
-		return
+// ReadAhead begins the next job's pass, in the background, unless one in the same folder is still reading. files is given the size of the largest
+// file that is of use, and yields the names and sizes of those in a folder, in order, with whether the job's link to each is there already.
+// Nothing is read under Fresh, or unless this History has seen a copy published.
+//
+// end must follow, whether or not there is such a job. It discards the read-ahead, unless a job or a later call has taken that over.
+func (h *History) ReadAhead(fsys disk.FS, folder string, files func(largest int64) iter.Seq2[dataset.File, bool]) (end func()) {
+	a := h.takeAhead()
+	if !a.readsIn(folder) {
+		a.close()
+		a = nil
 	}
+	h.mu.Lock()
+	older := h.ahead // of a call that has overlapped this one
+	if a == nil && h.Fresh == 0 && h.hashFile != nil {
+		a = h.beginAhead(fsys, folder, files)
+	}
+	h.ahead = a
+	h.aheadCalls++
+	call := h.aheadCalls
+	h.mu.Unlock()
+	older.close()
+	return func() {
+		var mine *ahead
+		if h.mu.Lock(); call == h.aheadCalls {
+			mine, h.ahead = h.ahead, nil
+		}
+		h.mu.Unlock()
+		mine.close()
+	}
+}
+
+// beginAhead starts the readers. The caller holds mu.
+func (h *History) beginAhead(fsys disk.FS, folder string, files func(largest int64) iter.Seq2[dataset.File, bool]) *ahead {
 	ctx, stop := context.WithCancel(context.Background())
 	a := &ahead{fsys: fsys, folder: folder, hash: h.hashFile, seed: rand.Uint64(), clock: &h.clock, spool: spool{folder: h.scratch}, began: never, stop: stop, ended: make(chan struct{})}
-	h.ahead = a
 	go func(largest int64) {
 		defer close(a.ended)
 		a.run(ctx, files(largest))
 	}(h.pieceSize)
+	return a
 }
 
-// EndAhead discards the read-ahead, unless a job has taken it over.
-func (h *History) EndAhead() { h.takeAhead().close() }
+// readsIn reports whether a read-ahead is under way in a folder, and has not lapsed.
+func (a *ahead) readsIn(folder string) bool {
+	if a == nil || a.folder != folder {
+		return false
+	}
+	select {
+	case <-a.ended:
+		return false
+	default:
+		return a.rested() < longestRest
+	}
+}
 
 func (h *History) takeAhead() (a *ahead) {
 	h.mu.Lock()
@@ -348,6 +381,18 @@ func (c *Checker) endAhead() {
 		}
 		c.mu.Unlock()
 		c.rest()
+	})
+}
+
+// unitsReadAhead guesses how many of the first units the read-ahead has reached, which must have ended. Those cost the processor and
+// a small request for each changed file, and the rest cost the disk's bandwidth. So a pass that takes both kinds together ends sooner.
+func (c *Checker) unitsReadAhead() int {
+	if c.ahead == nil || len(c.ahead.batches) == 0 {
+		return 0
+	}
+	reached := c.ahead.batches[len(c.ahead.batches)-1].first
+	return sort.Search(len(c.units), func(i int) bool {
+		return c.Layout.Files.At(c.Layout.Piece(int(c.units[i].first)).File).Name > reached
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -183,6 +184,59 @@ func TestAReadAheadStandsOnlyForAFileThatIsAsItWasRead(t *testing.T) {
 					t.Errorf("%d bytes were read ahead, and %d by the job", n.readAhead.Load(), again)
 				}
 			})
+		}
+	}
+}
+
+func TestALaterCallTakesOverAReadAheadOnlyWhileThatReadsTheSameFolder(t *testing.T) {
+	for name, c := range map[string]struct {
+		elsewhere, ended, kept bool
+		rest                   time.Duration
+	}{
+		"under way":       {kept: true},
+		"ended":           {ended: true},
+		"another folder":  {elsewhere: true},
+		"after some rest": {rest: longestRest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := &twoNights{t: t, history: new(History)}
+			n.history.SetClock(func() time.Time { return time.Unix(1, n.now.Load()) })
+			n.publishFirst()
+			begun, goOn := make(chan struct{}), make(chan struct{})
+			endFirst := n.history.ReadAhead(disk.OS, "a", func(int64) iter.Seq2[dataset.File, bool] {
+				return func(func(dataset.File, bool) bool) { close(begun); <-goOn }
+			})
+			first, folder := n.history.ahead, "a"
+			first.stop = sync.OnceFunc(func() { close(goOn) })
+			<-begun
+			first.noteReader(1)
+			first.noteReader(-1)
+			if n.now.Add(int64(c.rest)); c.ended {
+				first.halt()
+			} else if c.elsewhere {
+				folder = "b"
+			}
+			endSecond := n.history.ReadAhead(disk.OS, folder, func(int64) iter.Seq2[dataset.File, bool] { return func(func(dataset.File, bool) bool) {} })
+			if endFirst(); n.history.ahead == nil || (n.history.ahead == first) != c.kept {
+				t.Errorf("the read-ahead is %p, and was %p", n.history.ahead, first)
+			}
+			if endSecond(); n.history.ahead != nil {
+				t.Error("the read-ahead has outlasted the last call's end")
+			}
+			<-first.ended
+		})
+	}
+}
+
+func TestAMixedOrderHasEachUnitOnce(t *testing.T) {
+	if got := slices.Collect(mixed(2, 6)); !slices.Equal(got, []int{0, 2, 3, 1, 4, 5}) {
+		t.Errorf("two among six give %v", got)
+	}
+	for n := range 20 {
+		for few := range n + 1 {
+			if got := slices.Sorted(mixed(few, n)); len(got) != n || len(slices.Compact(got)) != n || n > 0 && got[n-1] != n-1 {
+				t.Errorf("%d among %d give %v", few, n, got)
+			}
 		}
 	}
 }

@@ -27,7 +27,9 @@ type History struct {
 	mu        sync.Mutex
 	published *record // of the last copy that was published
 	twin      *record // of that copy's twin
-	ahead     *ahead  // that no job has taken over yet
+
+	ahead      *ahead // that no job has taken over yet
+	aheadCalls int    // of ReadAhead
 
 	// These are the last published copy's.
 	hashFile  FileHash

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -245,6 +246,29 @@ func TestAWriteAfterTheReadAheadIsRepairedBeforeTheSwitch(t *testing.T) {
 		if s.publish(f.Peers); p.Count("other bytes than were written") == 0 {
 			f.Fatalf("no pass has met the write, so the test shows nothing:\n%s", p.Output())
 		}
+	})
+}
+
+func TestAnOrderIsPassedOnBeforeTheReleaseIsListed(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		s, first, second := &series{Fleet: f, sealed: true, files: map[string][]byte{}, put: map[string]digest.Sum{}}, f.Peers[0], f.Peers[1]
+		s.flags = []string{"--every", "1000h", "--chunk-size", fmt.Sprint(gateChunk)}
+		s.publish(f.Peers)
+		var heard atomic.Bool
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			reader, _, _ := r.BasicAuth()
+			if reader == first.Name && r.Method == http.MethodGet && path.Base(r.URL.Path) == ".mete.seal" {
+				time.Sleep(time.Second)
+				if !heard.Load() {
+					f.Errorf("%s has not looked while %s reads the seal", second.Name, first.Name)
+				}
+			} else if reader == second.Name {
+				heard.Store(true)
+			}
+			vault.ServeHTTP(w, r)
+		})
+		s.publish(Peers{first})
+		second.AwaitCount(`"event":"switched"`, 2)
 	})
 }
 
