@@ -15,7 +15,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/facts"
-	"mete/internal/intact"
 	"mete/internal/store"
 )
 
@@ -191,17 +190,8 @@ func (b *fileImport) newestCandidate(fsys disk.FS) *candidate {
 	if len(b.places) == 0 || !b.places[0].record().listed.Has(b.file) || b.untriedSum().File != nil {
 		return nil
 	}
-	c, linked := &candidate{place: b.places[0], name: b.is.Name}, false
-	if b.follows(c.place) && !intact.Needs(b.job, b.file) {
-		c.info, linked = b.store.LinkedInTwin(b.file)
-	}
-	if !linked {
-		var there bool
-		if c.info, there, _ = disk.StatIn(fsys, c.root, c.name); !there || !store.OwnToRead(c.info) {
-			return nil
-		}
-	}
-	if c.info.Type != 0 || !b.isListed(c) {
+	c, there := &candidate{place: b.places[0], name: b.is.Name}, false
+	if c.info, there, _ = disk.StatIn(fsys, c.root, c.name); !there || !store.OwnToRead(c.info) || c.info.Type != 0 || !b.isListed(c) {
 		return nil
 	}
 	return c

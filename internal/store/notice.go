@@ -133,6 +133,9 @@ func (c *standing) observe(fsys disk.FS, how scrutiny, name string, g grant) (gr
 		}
 	}
 	before := g.Left
+	if g.ReadOnly && g.ID == info.ID && seen.Perm&disk.AllWrite == 0 { // the next copy's Publish may have taken the write bits since
+		before = readOnly(before)
+	}
 	due := g.due(name, c.rules.Rules)
 	if !recorded || (c.rules.lost || c.borrowed) && !g.has(due) {
 		before, recorded = due, false

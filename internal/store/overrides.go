@@ -159,7 +159,7 @@ func (o *Overrides) Notice(out string, withTop bool, next string) error {
 	}
 	how := scrutiny{trusted: true, only: where(func(name string, _ grant) bool { return name != "" })}
 	if withTop {
-		how.only, how.lazily = unlessProtected(o.notSharedWith(next)), true
+		how.only, how.lazily = o.notSharedWith(next), true
 	}
 	return c.noticeAndSave(how)
 }
@@ -179,22 +179,6 @@ func (o *Overrides) notSharedWith(other string) chooser {
 		return func(name string, g grant) bool {
 			there, _ := find(name)
 			return there != g || g.Folder || g.Unknown || name == ""
-		}
-	}
-}
-
-// unlessProtected also leaves out the files that the next copy's Publish has made read-only. Their grants have been marked for
-// that, as they would be after a crash, so the switch need not sync the disk and write the whole table again.
-func unlessProtected(unshared chooser) chooser {
-	if unshared == nil {
-		return nil
-	}
-	return func() func(string, grant) bool {
-		differs := unshared()
-		return func(name string, g grant) bool {
-			protected := g
-			protected.Left = readOnly(g.Left)
-			return differs(name, g) && (!g.ReadOnly || differs(name, protected))
 		}
 	}
 }

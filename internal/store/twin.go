@@ -253,16 +253,14 @@ func (s *Store) TakeTwin() error {
 		return nil // the job does without
 	}
 	t.relisted(filepath.Dir(twin)) // or else a power cut could give it back its name, with the job's writes
-	t.twinLinks = make([]uint64, len(t.each))
+	t.twinInodes = make([]uint64, len(t.each))
 	err = eachListed(s.fs, last.entries, t.index, func(fsys disk.FS, name string, e entry, file int, listed bool) error {
 		if e.Type == 0 && listed && regular(s.layout.Files.At(file)) && s.layout.Files.Size(file) > 0 {
 			if info, there, err := disk.StatIn(fsys, taken, name); !there {
 				return err
 			} else if info.Type == 0 {
 				t.each[file].staged, t.each[file].origin = true, fromTwin
-				if f := s.layout.Files.Ref(file); e.describes(info) && info.Links > 1 && info.Size == f.Size && hasTime(info, *f) && OwnToRead(info) {
-					t.twinLinks[file] = info.ID
-				}
+				t.twinInodes[file] = info.ID
 				return nil
 			}
 		} else if e.Type.IsDir() && (name == "" || t.index.HasBelow(name)) {
@@ -284,16 +282,6 @@ func (s *Store) TakeTwin() error {
 	return disk.Explain(err)
 }
 
-// LinkedInTwin reports whether TakeTwin has found the twin's file to be the very inode that was published in the last copy, with the size and
-// the time that the job wants. That look stands for one at the last copy's file, of which the result has only what the job's own list says.
-func (s *Store) LinkedInTwin(file int) (disk.Info, bool) {
-	if s.files.twinLinks == nil || s.files.twinLinks[file] == 0 {
-		return disk.Info{}, false
-	}
-	f := s.layout.Files.Ref(file)
-	return disk.Info{ID: s.files.twinLinks[file], Size: f.Size, Modified: f.ModTime, Links: 2}, true
-}
-
 // mirrors reports whether a twin's file is one that stands so now, or a copy of that. A repair makes a new inode, and the twin may have copied the damage.
 func mirrors(twin, original disk.Info) bool {
 	return twin.Type == 0 && original.Type == 0 && twin.Size == original.Size && twin.Modified == original.Modified &&
@@ -305,7 +293,7 @@ func (t *files) twinOf(fsys disk.FS, file int, from string, original disk.Info) 
 	name := t.layout.Files.At(file).Name
 	if t.each[file].origin != fromTwin || from != disk.Join(t.lastCopy(), name) {
 		return staged, false
-	} else if t.twinLinks != nil && t.twinLinks[file] == original.ID {
+	} else if t.twinInodes != nil && t.twinInodes[file] == original.ID {
 		return original, true
 	}
 	staged, _, _ = disk.StatIn(fsys, t.stage, name)
@@ -347,7 +335,7 @@ func (s *Store) BeginAsLast(fsys disk.FS, file int, size int64) (begun bool, err
 // ReleaseTwin removes the twin's files that have been neither adopted nor begun. A large one stays, since its blocks are as good as new ones.
 func (s *Store) ReleaseTwin() error {
 	t := s.files
-	t.twinLinks = nil
+	t.twinInodes = nil
 	return disk.Each(s.fs, len(t.each), func(fsys disk.FS, file int) error {
 		if t.each[file].origin != fromTwin {
 			return nil

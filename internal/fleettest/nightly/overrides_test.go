@@ -152,6 +152,35 @@ func TestARollbackClosesAHooksFileWhereTheOperatorHad(t *testing.T) {
 	})
 }
 
+func TestARollbackMakesNoRuleOfTheWriteBitsThatSharingTook(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		r := releaser{f, []string{"--release", "current", "--hard-links", "--every", "2s"}}
+		k := r.keeper(f.Peers[0])
+		override := func(text string, want fs.FileMode) {
+			if k.override(text); !Until(func() bool { return k.modeOf("shared") == want }) {
+				k.Fatalf("it has mode %v, and not %v", k.modeOf("shared"), want)
+			}
+		}
+		f.WriteFile("src/shared", []byte("shared"))
+		f.Must(os.Chmod(filepath.Join(f.Dir, "src/shared"), 0o644))
+		r.publish("A", "A")
+		k.Agent(r.flags...)
+		r.reach("A", k.Peer)
+		override("** file-mode=640\n", 0o640)
+		time.Sleep(2 * time.Second) // of the virtual clock
+		r.publish("B", "B")
+		r.reach("B", k.Peer)
+		override("# open again\n", 0o444)
+		time.Sleep(2 * time.Second)
+		r.point("A")
+		r.reach("A", k.Peer)
+		r.publish("C", "C")
+		if r.reach("C", k.Peer); k.rules() != nil {
+			k.Errorf("the rules are %q", k.rules())
+		}
+	})
+}
+
 func TestShuttingARejectedVersionClosesNoOther(t *testing.T) {
 	runKeeper(t, nil, func(k keeper) {
 		top, file := k.modeOf(""), k.modeOf("db")

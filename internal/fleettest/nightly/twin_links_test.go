@@ -94,3 +94,36 @@ func TestNightsOfManySmallFilesCostWhatChanged(t *testing.T) {
 		}
 	})
 }
+
+// The twin still has links to files that a user has moved out of the version, but those are the user's now.
+func TestANewVersionSharesNoFileThatAUserHasMovedAway(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		skipIfFull(f)
+		r, p := releaser{f, []string{"--release", "current", "--hard-links", "--every", "2s"}}, f.Peers[0]
+		publish := func(name string) {
+			f.WriteFile("src/db", []byte(name))
+			f.Mete("publish", filepath.Join(f.Dir, "src"), r.repository(), "--as", name, "--chunk-size", fmt.Sprint(ChunkSize))
+		}
+		for n := range 1100 {
+			f.WriteFile(fmt.Sprintf("src/d%02d/f%04d", n/50, n), fmt.Append(nil, n))
+		}
+		publish("A")
+		p.Agent(r.flags...)
+		r.reach("A", p)
+		version, err := filepath.EvalSymlinks(filepath.Join(p.Out, "current"))
+		f.Must(err)
+		if !Until(func() bool {
+			_, err := os.Stat(state.Twin.In(state.Dir(version)))
+			return err == nil
+		}) {
+			f.Fatalf("%s has built no twin:\n%s", p.Name, p.Output())
+		}
+		publish("B")
+		f.Must(os.Rename(filepath.Join(version, "d10"), filepath.Join(f.Dir, "mine")))
+		r.reach("B", p)
+		mine, err := os.Stat(filepath.Join(f.Dir, "mine/f0500"))
+		if f.Must(err); mine.Sys().(*syscall.Stat_t).Nlink != 1 || mine.Mode()&0o200 == 0 {
+			f.Errorf("the user's file has mode %v, and %d names", mine.Mode(), mine.Sys().(*syscall.Stat_t).Nlink)
+		}
+	})
+}
