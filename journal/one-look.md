@@ -13,16 +13,17 @@ No function had over 5% by itself. And the longest step was not on the disk at a
 
 ## The rule
 
-A step looks at a file only if it needs to know something that may have changed since the last look. For an unchanged, linked file the store makes three:
+A step looks at a file only if it needs to know something that may have changed since the last look. For an unchanged, linked file the store makes four:
 
 | Look | When | What it guards |
 |---|---|---|
-| At the twin's link | When the twin becomes the stage | It is the inode that the receipt has for this name, with the size and time that the job wants. That stands for the import's look at the last copy. |
+| At the twin's link | When the twin becomes the stage | Which inode it is |
+| At the last copy's name | In the import | That the last copy still has that inode. To spare this look [was unsound](bugs/moved-out-files-join-next-version.md). |
 | At the staged name | In the survey before the move | Losses, strays, clashes of case, and times |
 | At the last copy's name | Under the lock of the overrides | The operator's latest `chmod`, and a file that has been put in the place of the shared one |
 
 The read-back has its own: a stamp before the read, the kernel's word on direct reads, and a sweep on each side of the move.
-`TestALaterSyncLooksAtAnUnchangedFileOnlyThreeTimes` holds the count, and `BenchmarkLaterSync` in `store` the time.
+`TestALaterSyncLooksAtAnUnchangedFileOnlyFourTimes` holds the count, and `BenchmarkLaterSync` in `store` the time.
 
 ## What each change gained
 
@@ -34,7 +35,7 @@ The read-back has its own: a stamp before the read, the kernel's word on direct 
 | A compaction uses the import's census of the base | The same, the compaction with its decoding | 45 ms | under 10 ms |
 | Publish takes the folders from the list, and the import no longer walks the stage | The same, reading folders | 25 ms | 12 ms |
 | Two tables of names are compared in step | The same, `keep` | 69 ms | 35 ms |
-| The switch does not write the last version's grants again | Each night | 1 `syncfs`, 2 other syncs, 25 bytes a file | none |
+| The switch does not write the last version's grants again. **[Undone](bugs/rollback-invents-open-overrides.md).** | Each night | 1 `syncfs`, 2 other syncs, 25 bytes a file | none |
 | A batch opens its files for direct reads at once | Calls for each file that is read back | 5 | 3 |
 | Our vault's entries are read without package json | Parsing, for each entry | 6.5 µs | 1.6 µs |
 

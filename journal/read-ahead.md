@@ -29,7 +29,7 @@ The gate now also refuses a part of the digest that differs from the one on reco
 
 - **Its pace.** One reader is always at work, and up to four while it is slower than 30 µs a file. By argument, a quicker one would end seconds before the download on a fast disk, and lapse. With eight readers the import took 5.6 s in place of 2.9.
 - **Its threshold** is the 33,000 files that take a second at that pace. Fewer would often lapse before their job had begun.
-- **The modes.** `mete vault` took 2 to 5 s to state them, which the pass used to hide. They are now asked for as the job starts, and again if the read-ahead has lapsed. So they are no older at the switch than before.
+- **The modes.** `mete vault` took 2 to 5 s to state them, which the pass used to hide. Asking for them as the job starts [left files open](bugs/mid-sync-chmod-stays-open.md), so they are again asked for when the download has ended.
 
 ## What failed
 

@@ -105,27 +105,9 @@ func (s *Store) AskEarly() (ask func()) {
 	return func() { answer <- s.askLateModes(context.Background()) }
 }
 
-// AskAhead is AskEarly for a pass that has begun before the download. Publish asks again if the vault does not answer.
-// It returns nil unless the vault is known to state modes, which the download may yet show.
-func (s *Store) AskAhead(ctx context.Context) (ask func()) {
-	if !s.policy.KnowsOwnVault(s.out) {
-		return nil
-	}
-	answer := make(chan lateModes, 1)
-	s.asked.Store(&answer)
-	return func() {
-		defer close(answer)
-		if late := s.askLateModes(ctx); !late.silent {
-			answer <- late
-		}
-	}
-}
-
 func (s *Store) takeLateModes() lateModes {
 	if answer := s.asked.Swap(nil); answer != nil {
-		if late, ok := <-*answer; ok {
-			return late
-		}
+		return <-*answer
 	}
 	return s.askLateModes(context.Background())
 }

@@ -272,6 +272,28 @@ func TestAnOrderIsPassedOnBeforeTheReleaseIsListed(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsClosedDuringTheDownloadArrivesClosedAfterAReadAhead(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := &series{Fleet: f, sealed: true, files: map[string][]byte{}, put: map[string]digest.Sum{}}, f.Peers[0]
+		s.flags = []string{"--every", "1h", "--settle", "0s", "--hard-links", "--seal", filepath.Join(f.Dir, DataName, ".mete.seal"), "--chunk-size", fmt.Sprint(gateChunk)}
+		for n := range bulkFiles {
+			s.files[fmt.Sprint("tiny/", n)] = []byte(fmt.Sprint(n))
+		}
+		s.publish(f.Peers)
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if reader, _, _ := r.BasicAuth(); reader == p.Name && r.Header.Get("Range") != "" && path.Base(r.URL.Path) == "history" {
+				time.Sleep(300 * time.Millisecond) // in which all else comes to rest
+				f.Must(os.Chmod(filepath.Join(f.Dir, DataName, "tiny", "1"), 0o600))
+			}
+			vault.ServeHTTP(w, r)
+		})
+		s.publish(f.Peers)
+		if mode := (keeper{Fleet: f, Peer: p}).modeOf("tiny/1"); mode&0o077 != 0 {
+			f.Errorf("it has mode %v", mode)
+		}
+	})
+}
+
 // The crash rule's roots cannot tell the two apart, so only the file's hash shows a repair to be wrong.
 func TestARepairIsHeldToItsFilesHash(t *testing.T) {
 	t.Parallel()
