@@ -12,6 +12,7 @@ import (
 // The crew grows with the work, and long before a first night it is the whole fleet. Where claims count, it always is.
 //
 // A short job also cannot wait a patience for a reader that has frozen or withholds. It adds readers in rounds of about a second.
+// Among many readers and importers some are always late, so for the last pieces, the tail, it waits only a few round trips.
 
 const (
 	// crewMargin is how many times more readers are wanted than would each read a whole job's share. Their loads are uneven, and must fit the credit.
@@ -29,12 +30,17 @@ const (
 	lastRound     = 3               // from then on it is a stall like any other
 	outsidersJoin = 2               // the round in which the other members begin to read, since liars can name any crew
 	usualPatience = 8 * time.Second // what the operator adds to it is always waited in full
+
+	leastGrace  = 200 * time.Millisecond // see Grace
+	manyReaders = 16                     // of fewer, none is late as a rule
+	tailPart    = 4                      // the tail is this part of the work, which bounds what it costs to read it again
 )
 
 // A crew is what this peer knows of the job's size, and of those who read it.
 type crew struct {
 	work    int64 // bytes that this run has had to fetch, or still must
 	short   bool  // that is a small part of the data
+	unsure  bool  // but may not be, with the pieces whose page has yet to come
 	hands   int   // the readers that it calls for, or 0 before the first survey
 	seats   int   // likewise, with a guess at what the seal's table will show
 	weighed bool  // this peer has seen whether the crew needs it
@@ -50,6 +56,7 @@ type crew struct {
 	waited  time.Duration // since when
 	gaining time.Duration // when this peer was last reading, or had gained a quarter of what it lacked
 	lacked  int64         // bytes, at that time
+	bulk    time.Duration // when it last lacked more than the tail
 }
 
 // measureWork comes before each survey.
@@ -59,13 +66,15 @@ func (a *Advisor) measureWork() {
 		a.hands, a.seats = k, k
 		return
 	}
-	var missing, unknown int
+	var missing, unknown, undecided int
 	work := a.gained()
 	for i := range v.Unfinished() {
 		if v.Missing(i) {
 			missing, work = missing+1, work+int64(a.job.Layout.Piece(i).Size)
-		} else if !v.Sure(i) && !v.Busy(i) && !v.Held().Has(i) {
-			unknown++
+		} else if !v.Sure(i) {
+			if undecided++; !v.Held().Has(i) && !v.Busy(i) {
+				unknown++
+			}
 		}
 		if crewMargin*missing >= v.Pieces() {
 			break
@@ -77,9 +86,12 @@ func (a *Advisor) measureWork() {
 	}
 	pieces := float64(v.Pieces())
 	part := max(float64(missing)/pieces, float64(work)/float64(max(a.job.Layout.Bytes(), 1)))
-	a.short = crewMargin*part < 1
+	a.short, a.unsure = crewMargin*part < 1, crewMargin*(part+float64(undecided)/pieces) >= 1
 	// A crew that has begun to read grows only if it must, since each newcomer takes pieces over.
 	hands := min(max(k/crewPart, min(leastCrew, k/2), int(crewMargin*part*float64(k))+1, int(work/crewLoad)), k)
+	if a.FillsSeats {
+		hands = k
+	}
 	if 3*a.hands < 2*hands || !a.short {
 		a.hands = hands
 	}
@@ -95,6 +107,20 @@ func (a *Advisor) Short() bool { return a.short }
 
 // Round is how many times this peer has waited in vain for the readers of a short job.
 func (a *Advisor) Round() int { return a.round }
+
+// Grace is how long a short job waits for a piece that is known to be on its way: a round trip or two, and longer if there is much to move.
+func (a *Advisor) Grace() time.Duration {
+	return max(leastGrace, a.lag/4, a.workTime()/tailPart) + max(a.Patience-usualPatience, 0)
+}
+
+// Ending reports whether a short job with many readers has half of its pieces. The rest should then be close behind.
+func (a *Advisor) Ending() bool {
+	return a.short && !a.unsure && a.hands >= manyReaders && 2*a.gained() >= a.work
+}
+
+func (a *Advisor) workTime() time.Duration {
+	return time.Duration(float64(a.work) / roundRate * float64(time.Second))
+}
 
 // Seats is how many are worth filling. Any that the promises need are, well before a stalled node would rely on them.
 func (a *Advisor) Seats() int {
@@ -205,7 +231,7 @@ func (a *Advisor) roundSpares() int {
 }
 
 // updateRound begins the next round, once a short job has gone for a while without gaining a quarter of what it lacks.
-// That takes longer the more a wrong guess would cost, so a vault that is only slow sets off no wave of reads.
+// The first also begins a grace into the tail. The others take longer the more a wrong guess would cost, so a vault that is only slow sets off no wave of reads.
 func (a *Advisor) updateRound() {
 	lacks := a.work - a.gained()
 	if !a.short || lacks <= 0 || a.View.Complete() {
@@ -219,10 +245,15 @@ func (a *Advisor) updateRound() {
 	if len(a.Account.Reads()) > 0 || lacks > a.lacked || 4*lacks <= 3*a.lacked {
 		a.gaining, a.lacked = a.now, lacks
 	}
+	if !a.Ending() || tailPart*lacks > a.work {
+		a.bulk = a.now
+	}
 	cost := float64(lacks<<a.round) / float64(max(a.work, int64(a.job.Peers*a.job.ChunkSize)))
-	wait := max(leastRound, a.lag, 2*a.readTime, time.Duration(float64(a.work)/roundRate*float64(time.Second)))
+	wait := max(leastRound, a.lag, 2*a.readTime, a.workTime())
 	wait = time.Duration(float64(wait)*(1+3*min(cost*cost, 1))) + max(a.Patience-usualPatience, 0)
-	if starving && a.now-a.waited >= wait && a.now-a.gaining >= wait/2 && a.round < lastRound {
+	stuck := a.now-a.waited >= wait && a.now-a.gaining >= wait/2
+	late := a.round == 0 && a.stall == 0 && a.now-max(a.waited, a.bulk) >= max(a.Grace(), a.readTime)
+	if starving && (stuck || late) && a.round < lastRound {
 		a.round, a.waited, a.stale, a.pressing = a.round+1, a.now, true, true
 		a.spares = max(2*a.spares+1, min(int(a.work/(spareShare*lacks)), 4*a.spares+3))
 	}
@@ -240,5 +271,7 @@ func (a *Advisor) readersAtWork() bool {
 
 // A follower is in no crew, and waits for no rounds.
 
-func (f *Follower) Short() bool { return false }
-func (f *Follower) Round() int  { return 0 }
+func (f *Follower) Short() bool          { return false }
+func (f *Follower) Round() int           { return 0 }
+func (f *Follower) Ending() bool         { return false }
+func (f *Follower) Grace() time.Duration { return leastGrace }

@@ -1,10 +1,12 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -16,6 +18,7 @@ type volunteers struct {
 	members bitset.Set
 	count   int
 	briefed time.Duration // when a member first told this one of its own set, or never
+	abroad  []uint8       // by piece, for how many ticks it has been wanted and on offer in another site
 }
 
 // Volunteer adds this member to the volunteers.
@@ -111,23 +114,39 @@ func (s *Swarm) amongVolunteers(r ring) ring {
 	return ring{peers: slices.Concat(linked, volunteers, begun, rest), exports: true}
 }
 
-// bypassImporters has a few of a site's nodes fetch from abroad what a short job has waited a round for, or what
-// a finished node has. The piece's importer may have frozen, or the whole site may have begun late.
+// bypassImporters has a few of a site's nodes fetch from abroad what a short job lacks near its end, has waited a round for, or sees
+// at a finished node. The piece's importer may be slow or frozen, or the whole site may have begun late. Their number doubles with each grace.
 func (s *Swarm) bypassImporters() {
-	if s.view.Complete() {
+	if s.view.Complete() || !s.advice.Short() {
 		return
 	}
-	round := s.advice.Round()
+	round, ending, grace := s.advice.Round(), s.advice.Ending(), s.advice.Grace()
+	var sources []*link
 	for _, l := range s.links {
-		if round == 0 && !(l.finished && s.advice.Short()) || !l.remote() || !l.greeted || !s.heeds(l) {
-			continue
+		if (round > 0 || ending || l.finished) && l.remote() && l.greeted && s.heeds(l) {
+			s.widen(l)
+			sources = append(sources, l)
 		}
-		s.widen(l)
-		for w, word := range l.have {
-			for i := range bitset.Members(w, word&s.wanted(w)) {
-				if s.drawFor(i) < 2<<round {
-					s.pulls.overdue.Add(i)
-				}
+	}
+	if sources == nil {
+		return
+	} else if s.volunteers.abroad == nil {
+		s.volunteers.abroad = make([]uint8, s.view.Pieces())
+	}
+	// A thin way between the sites shows in the echoes, and more requests would only lengthen its queue.
+	grace = max(grace, slices.MinFunc(sources, func(a, b *link) int { return cmp.Compare(a.echo, b.echo) }).echo)
+	for w := range s.offered {
+		var offered, due uint64
+		for _, l := range sources {
+			if offered |= l.have[w]; round > 0 || l.finished {
+				due |= l.have[w]
+			}
+		}
+		for i := range bitset.Members(w, offered&s.wanted(w)) {
+			ticks := &s.volunteers.abroad[i]
+			late := int(time.Duration(*ticks) * step.TickEvery / grace)
+			if *ticks = min(*ticks, 254) + 1; (late > 0 || due>>(i&63)&1 != 0) && s.drawFor(i) < 2<<min(max(round, late), 16) {
+				s.pulls.overdue.Add(i)
 			}
 		}
 	}
