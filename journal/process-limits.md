@@ -47,6 +47,8 @@ The last row's fleet read 67,426 chunks on its first night, beside 68,598 before
 A sync counts against the budget of 32 MiB while it imports, fetches or reads back. One that has stalled does not, so different orders cannot deadlock.
 A dataset that another node has begun has twice the budget. Beyond that it waits, and its peers may read its share, as for any slow node. To begin at once would let any fast node lift the bound of every slow one.
 
+At first one large sync could fill the budget, and the others then began one a minute: [large-sync-holds-small-datasets](bugs/large-sync-holds-small-datasets.md).
+
 **What remains.** An idle dataset still has its job, with a packed list, about 19 goroutines and 3 open files. That is about 200 bytes for each file, as if all were one dataset.
 To drop the job would need a node that wakes for a caller, and with no roster its heartbeats keep the seats. A dataset that waits holds its packed list too.
 

@@ -13,7 +13,7 @@ const (
 	syncMemory, fileMemory = 3 << 20, 400
 	// workingMemory is the budget. A dataset that other nodes are waiting for has hurriedMemory instead.
 	workingMemory, hurriedMemory = 32 << 20, 64 << 20
-	// A sync may be at work for hours, or on a disk that hangs. So once in overdraftGap, one dataset begins whatever the budget.
+	// A sync may be at work for hours, or on a disk that hangs. So when all that fill the budget began overdraftGap ago, one more begins.
 	overdraftGap = time.Minute
 	// mostChores is how many datasets may do idle work at once. They share one pace on the disk, so more would end no sooner.
 	mostChores = 2
@@ -48,16 +48,19 @@ func (q *Queue) readDisks() {
 	}
 }
 
-// hasMemory reports whether the syncs that p must give way to leave some of the budget. As on the link, those
-// of a lower priority do not count, and nor do those beside which p is too small to matter.
+// hasMemory reports whether the syncs that p must give way to leave some of the budget, or are all too slow to wait for. As on the link, those
+// of a lower priority do not count, and nor do those beside which p is too small to matter. None counts for more than half, so none alone holds up another.
 func (q *Queue) hasMemory(p *Place) bool {
-	var held int64
+	held, budget, youngest := int64(0), int64(workingMemory), overdraftGap
+	if p.hurried {
+		budget = hurriedMemory
+	}
 	for _, other := range q.places {
 		if other != p && other.atWork && other.priority >= p.priority && other.memory/dwarfs <= p.wants.memory() {
-			held += other.memory
+			held, youngest = held+min(other.memory, budget/2), min(youngest, time.Since(other.began))
 		}
 	}
-	return held < workingMemory || p.hurried && held < hurriedMemory
+	return held < budget || youngest == overdraftGap
 }
 
 // Chore does some idle work that takes memory, once few enough other datasets are doing any. It returns that work's error, or ctx's.

@@ -152,3 +152,38 @@ func TestFewDatasetsDoChoresAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowSyncsThatFillTheBudgetLetOthersPass(t *testing.T) {
+	for _, c := range []struct {
+		slow, slowFiles, files int
+		after                  time.Duration // the slow ones began
+	}{
+		{slow: 1, slowFiles: 80_000, files: 1},
+		{slow: 1, slowFiles: 400_000, files: 50_000},
+		{slow: 2, slowFiles: 40_000, files: 1, after: overdraftGap},
+		{slow: 11, slowFiles: 100, files: 1, after: overdraftGap},
+	} {
+		faketime.Test(t, func(t *testing.T) {
+			var q Queue
+			begin := func(name string, files int) (end func()) {
+				p := q.Add(name, 0)
+				p.Look()()
+				p.Wait(Size{Bytes: 1, Files: files})
+				<-p.Granted()
+				began := time.Now()
+				return p.Watch(func() (fetched, left int64) { return time.Since(began).Milliseconds(), 1 })
+			}
+			for n := range c.slow {
+				begin(fmt.Sprint("slow", n), c.slowFiles)
+			}
+			time.Sleep(c.after)
+			for n := range 3 {
+				asked := time.Now()
+				if begin(fmt.Sprint("quick", n), c.files)(); time.Since(asked) > 2*checkEvery {
+					t.Errorf("%+v: dataset %d waited %v", c, n, time.Since(asked))
+				}
+			}
+			time.Sleep(checkEvery)
+		})
+	}
+}

@@ -47,8 +47,7 @@ type Queue struct {
 	probeGap   time.Duration
 	rateBefore float64 // the last probe, or 0 once that has been judged
 
-	chores    chan struct{} // has an element for each that is under way
-	overdrawn time.Time     // when a dataset last began without the memory for it, or the first began to wait
+	chores chan struct{} // has an element for each that is under way
 }
 
 // A Place is one dataset's. The methods of a nil Place are those of a dataset that has the process to itself.
@@ -65,8 +64,9 @@ type Place struct {
 	sync    *running  // nil unless one is under way
 
 	diskBusy func() bool
-	memory   int64 // that the last sync to begin takes
-	atWork   bool  // that sync was, when last asked, or has begun since
+	began    time.Time // the last sync
+	memory   int64     // that it takes
+	atWork   bool      // it was, when last asked, or has begun since
 }
 
 // A Meter says how many bytes a sync has fetched, and how many it lacks.
@@ -116,7 +116,6 @@ func (p *Place) Wait(size Size) {
 		q := p.queue
 		if p.wants, p.hurried = &size, false; !q.checking {
 			q.checking, q.probeGap, q.lastBegun, q.measured, q.fetched = true, firstProbe, time.Now(), time.Time{}, 0
-			q.overdrawn = time.Now()
 			time.AfterFunc(0, q.check)
 		}
 	})
@@ -164,7 +163,7 @@ func (p *Place) Watch(meter Meter) (stop func()) {
 }
 
 func (p *Place) grant(now time.Time) {
-	p.memory, p.atWork = p.wants.memory(), true
+	p.began, p.memory, p.atWork = now, p.wants.memory(), true
 	p.sync, p.wants, p.queue.lastBegun = &running{left: p.wants.Bytes, moved: now}, nil, now
 	p.granted <- struct{}{}
 }
@@ -179,15 +178,12 @@ func (q *Queue) check() {
 	q.measure(now)
 	probing := now.Sub(q.lastBegun) >= q.probeGap
 	for _, p := range q.inLine(now) {
-		hasLink, hasMemory := p.hurried || q.hasRoom(p, now), q.hasMemory(p)
-		if !hasLink && !probing || !hasMemory && now.Sub(q.overdrawn) < overdraftGap {
+		hasLink := p.hurried || q.hasRoom(p, now)
+		if !hasLink && !probing || !q.hasMemory(p) {
 			continue
 		}
 		if p.grant(now); !hasLink {
 			probing, q.probeGap, q.rateBefore = false, 2*q.probeGap, max(q.rate, 1)
-		}
-		if !hasMemory {
-			q.overdrawn = now
 		}
 	}
 	if q.checking = slices.ContainsFunc(q.places, func(p *Place) bool { return p.wants != nil }); q.checking {
