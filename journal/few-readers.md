@@ -47,6 +47,26 @@ On 48 real agents with four cores between them, in three regions 60 to 140 ms ap
 
 The roster gained little there, since the change had few pieces and no agent was late.
 
+## The last few pieces
+
+On 800 real agents the bulk of a change arrived within a second, and the last few pieces took up to 3 s more, with idle links. The timelines showed two causes.
+
+- **A region that began 0.8 s late** had 595 of 600 pieces at 4.3 s and the rest at 6.3 s, though all were on offer abroad. Two of its 264 nodes were drawn to fetch each such piece, so for one piece in seven nobody was. The number doubled only with each round.
+- **A slow reader** was replaced late, since each gain of a quarter put the round off. Everybody stood at 4,681 of 4,695 pieces for a second.
+
+Now the number of nodes that fetch a piece from abroad doubles with each grace of about 0.2 s, and the first round begins a grace into the last quarter. A slow neighbour's requests are hedged after half a grace.
+The simulator shows both causes with `-later-starved` and `-later-behind`. These are ninth deciles of 200 agents, in seconds, for three seeds. The three parts were not measured apart.
+
+| Night | Before | With a grace as long as all the work takes | **With a quarter of that** |
+|---|--:|--:|--:|
+| A roster, with 4% short of processors | 4.4, 4.7, 3.4 | 3.7, 4.0, 3.5 | **3.4, 3.6, 3.4** |
+| The same, with a region 0.9 s late | 5.1, 5.8, 5.7 | 4.6, 4.9, 4.4 | **4.4, 4.1, 4.0** |
+| The same, with seats | 4.4, 4.6, 4.2 | 4.2, 4.4, 4.3 | **4.3, 4.5, 4.2** |
+| Seats, with 4% frozen | 5.8, 4.7, 3.7 | 4.3, 4.4, 3.5 | **4.2, 4.0, 3.5** |
+
+The fleet read the change 1.00 to 1.10 times, as before. Each changed piece crossed to a region 1.2 to 1.9 times. None of this applies while the table may yet show a large change, so a first night is untouched.
+The second and third rounds were hastened too at first. They keep their length, since they multiply the readers and bring in the whole fleet.
+
 ## Costs
 
 - The fleet reads the change 1.00 to 1.03 times, and up to 1.18 times when a fifth of it freezes. With a vault that takes 2 s to answer, it read it 1.5 times.
