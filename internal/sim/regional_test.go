@@ -26,3 +26,16 @@ func TestDrawnNightsWithRegionalCopies(t *testing.T) {
 		}
 	})
 }
+
+// A region that reads its own copy takes nothing from abroad, so it must read the seal's table too.
+func TestRegionalCopiesOfALaterNightNeedNoPatience(t *testing.T) {
+	t.Parallel()
+	c, _, _ := later{peers: 12, scale: 20}.config(1)
+	c.RegionalCopies, c.Declaration.Byzantine, c.Declaration.Liars = []string{"r0", "r1", "r2"}, false, 0
+	r := Run(c)
+	for peer, o := range r.Peers {
+		if r.Err != nil || o.Done == 0 || o.Done > c.Patience {
+			t.Fatalf("peer %d was done after %v: %v", peer, o.Done, r.Err)
+		}
+	}
+}

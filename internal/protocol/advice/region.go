@@ -30,10 +30,10 @@ func (a *Advisor) initRegion() {
 // readers yields the ranks and the peers that are expected to read a piece, in turn.
 func (a *Advisor) readers(i int) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		regional := a.local != nil && a.View.Kind(i) == verify.Single
+		regional := a.local != nil && a.View.Kind(i) != verify.Quorum // the seal's pages too, as the region takes nothing from abroad
 		next, leader := 0, noSeat
 		// The fleet's first reader stays the first in its own region, as other regions may be waiting for it.
-		if regional && !a.local.Has(a.View.Order.First(i)) {
+		if regional && a.View.Kind(i) != verify.Page && !a.local.Has(a.View.Order.First(i)) {
 			if next, leader = 1, a.Region[a.leaders[i]]; !yield(0, leader) {
 				return
 			}
