@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/repo"
 	"mete/internal/source"
@@ -127,13 +128,24 @@ type documentBill struct {
 func (s sealReader) billDocuments(ctx context.Context) (context.Context, *documentBill) {
 	s.terms.Recall(ctx, s.out)
 	b := &documentBill{sealReader: s, documents: s.terms.Manifests.documents(ctx)}
-	if most := s.terms.MaxReads; most > 0 {
-		ctx = source.WithBudget(ctx, source.Budget{Most: most * int64(s.chunkSize), Spent: func(size int64) bool {
-			spent, underWay := (&payment{sealReader: s}).unfinished()
-			return underWay && spent+int64(b.chunks(size)) > most
-		}})
+	return s.terms.WithinCap(ctx, s.out), b
+}
+
+// WithinCap holds the documents that are read under ctx to the cap of an output's job. An unfinished get downloads one again only if the cap has room.
+// One of a single chunk, such as the pointer, is read all the same, so that the node can still finish from its peers. An agent's checks are outside the cap.
+func (t Terms) WithinCap(ctx context.Context, out string) context.Context {
+	chunk := int64(t.ChunkSize)
+	budget := source.Budget{Most: t.MaxReads * chunk}
+	if isAgent := t.LastOut != nil; t.MaxReads > 0 && !isAgent && out != "" {
+		budget.Spent = func(size int64) bool {
+			if size <= chunk {
+				return false
+			}
+			past, err := depot.ReadPast(out)
+			return err == nil && !depot.NightOf(out, past.Job, past.Finished).Over && past.Reads*chunk+size > budget.Most
+		}
 	}
-	return ctx, b
+	return source.WithBudget(ctx, budget)
 }
 
 func (b *documentBill) chunks(size int64) int {

@@ -118,11 +118,14 @@ func (d *Document) Drop() { d.last.Store(nil) }
 func (d *Document) fetch(ctx context.Context, limit int64, stamp dataset.Hash, send func(context.Context, func() (*Answer, error)) (*Answer, error)) (io.ReadCloser, error) {
 	last, now := d.last.Load(), fetched{stamp: stamp, began: time.Now()}
 	budget, _ := ctx.Value(budgetKey{}).(Budget)
-	if last != nil && (last.Edition.Proves || last.stamp == stamp && d.settled(last) || budget.Spent != nil && budget.Spent(last.Size)) {
+	vouched := last != nil && (last.Edition.Proves || last.stamp == stamp && d.settled(last))
+	if vouched || last != nil && budget.Spent != nil && budget.Spent(last.Size) {
 		ctx = backend.Unless(ctx, last.Edition)
 	}
 	body, err := send(ctx, func() (*Answer, error) { return d.source.Open(ctx, dataset.File{Name: d.name}, 0, backend.WholeFile) })
 	switch {
+	case errors.Is(err, backend.ErrUnchanged) && !vouched:
+		return nil, fmt.Errorf("only another read can show whether %s has changed, and that would take this peer past its limit on reads; %w", d.url, ErrCeiling)
 	case errors.Is(err, backend.ErrUnchanged) && !last.Edition.Proves:
 		return last.text.Open(), nil
 	case errors.Is(err, backend.ErrUnchanged):

@@ -46,7 +46,7 @@ func (d *Document) Recall(was Download, text io.Reader) {
 type Budget struct {
 	// Most is the size of the largest that Open may download, or 0 for any.
 	Most int64
-	// Spent, if not nil, reports whether so many bytes cannot be paid for a second time. An unchanged time and size then stand for them.
+	// Spent, if not nil, reports whether so many bytes cannot be paid for a second time. A document that shows only the same time and size is then refused.
 	Spent func(bytes int64) bool
 }
 
