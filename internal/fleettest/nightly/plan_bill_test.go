@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"maps"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,26 +36,11 @@ func TestTheBillOfARepositoryIsThatOfThePlan(t *testing.T) {
 	for _, peers := range []int{3, 30} {
 		t.Run(fmt.Sprint(peers), func(t *testing.T) {
 			Run(t, peers, func(f *Fleet) {
-				r := releaser{f, []string{"--release", "current", "--every", "1m"}}
+				r := releaser{f, []string{"--release", "current", "--every", "1h"}}
 				expect := func(what string, most int64) {
 					f.Helper()
 					if bill := f.Vault.TakeBill(); int64(bill.Total) > most {
 						f.Errorf("%s costs %d chunks, and the plan allows %d: %v", what, bill.Total, most, bill.ByReader)
-					}
-				}
-				// A later sync may give a piece a second reader, when it proves larger than it seemed, or when its readers stall.
-				// So the data is held to each node's ceiling, and the rest of the bill to the forecast.
-				expectSync := func(what string, ceiling, forecast int64) {
-					f.Helper()
-					bill := f.Vault.TakeBill()
-					once := bill.Total + releaseChunks
-					for name, chunks := range bill.ByFile {
-						if strings.HasPrefix(name, "data/") {
-							once -= chunks
-						}
-					}
-					if int64(slices.Max(slices.Collect(maps.Values(bill.ByReader)))) > ceiling || int64(once) > orSo(forecast) {
-						f.Errorf("%s is forecast at %d chunks, and %d at most for a node, and costs %+v", what, forecast, ceiling, bill)
 					}
 				}
 				publish := func(name string) plan.Plan {
@@ -78,34 +65,79 @@ func TestTheBillOfARepositoryIsThatOfThePlan(t *testing.T) {
 
 				p = publish("B")
 				r.awaitFleet()
-				expectSync("a publish", p.Chosen().Ceiling.Peer, p.Chosen().Quiet.Fleet)
+				expect("a publish", orSo(p.Chosen().Quiet.Fleet))
 
 				r.point("A")
 				r.awaitFleet()
 				expect("a rollback", int64(peers)) // the pointer
 
 				for _, peer := range f.Peers[:2] {
-					peer.Stop()
+					peer.Kill()
 					peer.Agent(r.flags...)
 				}
 				r.awaitFleet()
-				expect("a restart", 0)
+				expect("killing idle nodes", 0)
 
 				p = publish("C")
-				resume := f.Vault.HoldAfter(int64(peers) + 2)
+				victim, resume := holdAReader(f)
 				f.Mete("sync", "--fleet", fleet.RosterPath(f.Dir), "--key", f.Peers[0].Key())
-				time.Sleep(3 * time.Second)
-				f.Peers[0].Stop()
+				killed := victim()
+				killed.Kill()
 				resume()
-				f.Peers[0].Agent(r.flags...)
+				killed.Agent(r.flags...)
 				r.awaitFleet()
-				expectSync("a publish with a restart", p.Chosen().Ceiling.Peer, p.Chosen().Bad.Fleet)
+				expect("a publish with a kill", orSo(p.Chosen().Bad.Fleet))
 
-				time.Sleep(2 * time.Minute)
-				expect("idling for two checks", p.IdleDay.Chunks*2/(24*60))
+				// An idle agent's timers make a day take minutes, even in fake time. So the agents make a day's checks at a faster pace.
+				const every = 100 * time.Millisecond
+				day := p.IdleDay
+				for _, peer := range f.Peers {
+					peer.Kill()
+				}
+				f.Peers.Agent(append(r.flags, "--every", every.String())...)
+				r.awaitFleet()
+				expect("killing the whole fleet", 0)
+				var requests atomic.Int64
+				f.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+					requests.Add(1)
+					vault.ServeHTTP(w, req)
+				})
+				time.Sleep(every * time.Duration(day.Asks+day.Reads) / time.Duration(peers))
+				if got, want := requests.Load(), day.Asks+day.Reads; got > orSo(want) || got < want*9/10 {
+					f.Errorf("an idle day takes %d requests, and the plan says %d", got, want)
+				}
+				expect("an idle day", day.Chunks)
 			})
 		})
 	}
+}
+
+// holdAReader stalls the first node that has been served some data and asks for more. victim waits for that node.
+func holdAReader(f *Fleet) (victim func() *Peer, resume func()) {
+	var served sync.Map
+	var held atomic.Pointer[Peer]
+	released := make(chan struct{})
+	f.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+		if name, _, _ := req.BasicAuth(); strings.Contains(req.URL.Path, "/data/") {
+			peer := f.Peers[slices.Index(f.Peers.Names(), name)]
+			if _, again := served.LoadOrStore(name, true); again && (held.CompareAndSwap(nil, peer) || held.Load() == peer) {
+				<-released
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
+		vault.ServeHTTP(w, req)
+	})
+	return func() *Peer {
+			if !Until(func() bool { return held.Load() != nil }) {
+				close(released)
+				f.Fatal("no node has made two requests for data")
+			}
+			return held.Load()
+		}, func() {
+			f.Vault.Intercept(nil)
+			close(released)
+		}
 }
 
 func TestAListOfChecksumsInTheVaultIsCounted(t *testing.T) {
@@ -131,4 +163,34 @@ func TestAListOfChecksumsInTheVaultIsCounted(t *testing.T) {
 			f.Errorf("all runs have read %d chunks, and the last reports %+v", all, done)
 		}
 	})
+}
+
+// A get runs once, so it may not take a time and a size for a document. It reads a small one past its cap, and stops at a large one.
+func TestAGetAtItsCapMissesNoChangeOfADocument(t *testing.T) {
+	t.Parallel()
+	for _, listChunks := range []int{1, 30} {
+		t.Run(fmt.Sprint(listChunks), func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				p, data := f.Peers[0], Chunks(10, "f")
+				f.Vault.Put("tree/f", data)
+				var reads atomic.Int64
+				line := fmt.Sprintf("%x  f\n", sha256.Sum256(data))
+				f.Vault.Intercept(func(w http.ResponseWriter, req *http.Request, vault http.Handler) {
+					if !strings.HasSuffix(req.URL.Path, "SUMS") {
+						vault.ServeHTTP(w, req)
+						return
+					} else if req.Method == http.MethodGet {
+						reads.Add(1)
+					}
+					http.ServeContent(w, req, "", time.Unix(1000, 0), strings.NewReader(strings.Repeat(line, listChunks*ChunkSize/len(line))))
+				})
+				for range 2 {
+					p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--timeout", "10s", "--max-reads", fmt.Sprint(listChunks+5)).AwaitExit(3)
+				}
+				if refused := p.Count("only another read can show") > 0; refused != (listChunks > 1) || (reads.Load() == 1) != refused {
+					p.Fatalf("has read the list %d times in two runs", reads.Load())
+				}
+			})
+		})
+	}
 }
