@@ -14,7 +14,7 @@ With 800 agents, a night that changed 300 chunks paid 2,100 to 2,500 for the poi
 | Never believe a time and a size | Rejected, since nginx would then cost a chunk for each check. |
 | Carry the pointer in a notification | Rejected. It is not signed, so each node must ask the vault anyway. |
 
-A time and a size are believed only in a routine check, once the bytes have been read two seconds after that version was first seen, and for an hour. Every check that somebody has asked for reads the bytes. The publisher also gives any 16 pointers in a row different lengths. So a miss needs a writer other than this mete, and then lasts until the first agent's hourly read, or the next wait.
+The ETag of an S3 store other than AWS's own [counts as a time and a size](bugs/gateway-hides-pointer-move.md). A time and a size are believed only in a routine check, once the bytes have been read two seconds after that version was first seen, and for an hour. Every check that somebody has asked for reads the bytes. The publisher also gives any 16 pointers in a row different lengths. So a miss needs a writer other than this mete, and then lasts until the first agent's hourly read, or the next wait.
 
 **A wrong guess:** the first padding went by the serial, which I took to count moves. It follows the clock. A trial on a real nginx, with the pointer's mtime held still, showed lengths of 646, 645, 647 and 645. The padding now goes by the last pointer's length.
 
@@ -39,10 +39,18 @@ A document is read before anybody knows which job it belongs to. So it cannot be
 | A rollback | 3 | | 30 | |
 | A restart, and idling | 0 | 0 | 0 | 0 |
 
-The data of a later sync does not always keep to the forecast. In one run of a few dozen, 3 nodes paid 373 chunks for a publish with no fault. With a restart behind a stalled vault they have paid 371 and 440. I did not trace that.
-The likely cause is that a sync seems small until the seal's table has come, and so begins with few readers, whose pieces then change hands. So the test holds that data to each node's ceiling, and the rest of the bill to the forecast.
+For a while the test held a later sync's data only to the ceiling, because one run in about 30 paid 373 chunks with 3 nodes and no fault. That has not come again in 90 runs since a small job's crew always forms, so it is held to the forecast again.
 
-That test idles for two checks and not for a day, and its nodes are stopped and not killed, since they share the test's process.
+Its nodes share the test's process. So a kill is a stop from which nothing is heard, and whose writes are undone. With one in mid-read, 3 nodes pay 313 to 316 and 30 pay 372 to 395.
+
+**A long `--every` does not make an idle day cheap.** An idle agent has timers of 100 ms, so a day of fake time takes 100 s for 3 nodes and about 11 minutes for 30. Run once with 3 nodes, it cost no chunk.
+The test has the agents make a day's checks at a faster pace, and holds both their requests and their chunks to the plan.
+
+**The pointer is still counted after it is read.** Nobody knows whether a conditional GET will be billed until it has been. To count it first would take a sync before every check, or one more round trip and a sync before the news goes on.
+A list of checksums could be counted first, but it would need an account of its own until the data is known. That was not built.
+
+**At the cap,** a time and a size were meant to stand for a document. That rule never applied, since it compared the job with no files, so each capped `get` bought the list again. Had it applied, `get` could have finished a withdrawn release.
+Now such a `get` stops and asks for a higher cap, though it might have finished from its peers. A document of one chunk is read all the same.
 
 ## Where the time goes
 
@@ -78,3 +86,4 @@ A fleet with no roster also [forgot whom to tell](bugs/idle-fleet-forgets-whom-t
 - **From `done` to `switched` took 0.06 to 0.2 s,** with about 15 syncs. In the first night under `--hard-links` it also syncs the whole disk, because the old version's files have become read-only.
 - **An agent with no roster takes 1.04 s to stop,** against 0.04 s on a roster. It waits for the goodbyes of nodes that are stopped with it, which would otherwise stay down in the status. I left that.
 - **Under `--seal`, a sync lists `mete vault` for its modes.** With 100 folders that is 102 requests, and a rerun of 10,000 files takes 0.33 s in all. It closes what the source has closed since sealing, so I left it. A repository is never listed.
+- **A restart of 800 agents with no roster took 13 s until the last switch.** The median agent used 1.9 core-seconds, and eight shared each machine. The last machines used half as much again for the same work. The wait ended 5 s later still, which was not traced.
