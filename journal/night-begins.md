@@ -39,11 +39,11 @@ A document is read before anybody knows which job it belongs to. So it cannot be
 | A rollback | 3 | | 30 | |
 | A restart, and idling | 0 | 0 | 0 | 0 |
 
-For a while the test held a later sync's data only to the ceiling, because one run in about 30 paid 373 chunks with 3 nodes and no fault. That has not come again in 90 runs since a small job's crew always forms, so it is held to the forecast again.
+For a while the test held a later sync's data only to the ceiling, because one run in about 30 paid 373 chunks with 3 nodes and no fault. The cause was a lone volunteer that never formed a crew. Since that was mended, 90 runs have kept to the forecast, to which the test holds them again.
 
 Its nodes share the test's process. So a kill is a stop from which nothing is heard, and whose writes are undone. With one in mid-read, 3 nodes pay 313 to 316 and 30 pay 372 to 395.
 
-**A long `--every` does not make an idle day cheap.** An idle agent has timers of 100 ms, so a day of fake time takes 100 s for 3 nodes and about 11 minutes for 30. Run once with 3 nodes, it cost no chunk.
+**A long `--every` does not make an idle day cheap.** An idle agent has timers of 100 ms, so a day of fake time took 2 minutes for 3 nodes and 18 for 30, on a busy machine. In that one run it cost no chunk.
 The test has the agents make a day's checks at a faster pace, and holds both their requests and their chunks to the plan.
 
 **The pointer is still counted after it is read.** Nobody knows whether a conditional GET will be billed until it has been. To count it first would take a sync before every check, or one more round trip and a sync before the news goes on.
