@@ -50,6 +50,7 @@ type crew struct {
 	met    bool          // they are from regions that have most of the fleet
 	formed time.Duration // when they became enough, or never
 	firm   bool          // that was crewSettles ago
+	serves bool          // this peer has no crew of its own, but has joined one and is starving; see leavesOut
 
 	spares  int           // the readers that it adds for each piece
 	round   int           // see updateRound
@@ -156,13 +157,17 @@ func (a *Advisor) updateCrew() {
 	if !a.job.Seats && (a.started || a.Swarm.Briefed()) && !a.Swarm.Volunteered(a.self) {
 		// A member with much to fetch reads its part in any case. It says so only if there is a crew that would pass it over.
 		needed := !a.enough(a.known) || !a.weighed && a.known < a.hands || !a.met && !a.Swarm.VolunteersNear()
-		if a.hasCrew() && needed || !a.hasCrew() && a.known > 0 {
+		if a.hasCrew() && needed || !a.hasCrew() && a.known > 0 && a.local == nil {
 			a.Swarm.Volunteer()
 			a.countVolunteers()
 		}
 		a.weighed = true
 	}
 	if !a.hasCrew() {
+		_, starved := a.Swarm.Starving()
+		if serves := starved >= leastRound && a.known < a.job.Peers && a.noMoreVolunteers() && a.Swarm.Volunteered(a.self); serves != a.serves {
+			a.serves, a.stale = serves, true
+		}
 		return
 	}
 	formed, firm := a.formed, a.firm
@@ -194,6 +199,10 @@ func (a *Advisor) noMoreVolunteers() bool {
 // Pages wait for no settling, as they are few and hold up all else.
 func (a *Advisor) leavesOut(peer, piece int) bool {
 	switch {
+	case !a.hasCrew() && a.serves && a.heardOf(peer) && !a.Swarm.Volunteered(peer):
+		// That member lacks less, and leaves its pieces to the volunteers. Those behind this peer in turn leave them to it.
+		offered, _ := a.Swarm.Offered(piece)
+		return !offered
 	case !a.hasCrew():
 		return a.round > 0 && !a.heardOf(peer)
 	case !a.Swarm.Volunteered(a.self):
@@ -231,7 +240,7 @@ func (a *Advisor) roundSpares() int {
 }
 
 // updateRound begins the next round, once a short job has gone for a while without gaining a quarter of what it lacks.
-// The first also begins a grace into the tail. The others take longer the more a wrong guess would cost, so a vault that is only slow sets off no wave of reads.
+// That takes longer the more a wrong guess would cost, so a vault that is only slow sets off no wave of reads. The first also begins a grace into the tail.
 func (a *Advisor) updateRound() {
 	lacks := a.work - a.gained()
 	if !a.short || lacks <= 0 || a.View.Complete() {
