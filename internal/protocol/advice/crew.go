@@ -43,6 +43,7 @@ type crew struct {
 	unsure  bool  // but may not be, with the pieces whose page has yet to come
 	hands   int   // the readers that it calls for, or 0 before the first survey
 	seats   int   // likewise, with a guess at what the seal's table will show
+	aloof   bool  // see keepsAloof
 	weighed bool  // this peer has seen whether the crew needs it
 
 	known  int           // volunteers, when last counted
@@ -58,6 +59,13 @@ type crew struct {
 	gaining time.Duration // when this peer was last reading, or had gained a quarter of what it lacked
 	lacked  int64         // bytes, at that time
 	bulk    time.Duration // when it last lacked more than the tail
+}
+
+// keepsAloof reports whether this peer reads its usual part whatever the job's size, and joins no crew. A crew reads on credit, which an earlier
+// run may have spent. And it is a guess that rounds must put right, so it does not suit a patience that puts those far off.
+func (a *Advisor) keepsAloof() bool {
+	spent := !a.job.Seats && float64(a.Account.Credit()-a.Account.Spent()) < a.job.Share()
+	return a.FillsSeats || a.local != nil || spent || a.Patience > 2*usualPatience
 }
 
 // measureWork comes before each survey.
@@ -90,7 +98,7 @@ func (a *Advisor) measureWork() {
 	a.short, a.unsure = crewMargin*part < 1, crewMargin*(part+float64(undecided)/pieces) >= 1
 	// A crew that has begun to read grows only if it must, since each newcomer takes pieces over.
 	hands := min(max(k/crewPart, min(leastCrew, k/2), int(crewMargin*part*float64(k))+1, int(work/crewLoad)), k)
-	if a.FillsSeats {
+	if a.aloof {
 		hands = k
 	}
 	if 3*a.hands < 2*hands || !a.short {
@@ -111,7 +119,7 @@ func (a *Advisor) Round() int { return a.round }
 
 // Grace is how long a short job waits for a piece that is known to be on its way: a round trip or two, and longer if there is much to move.
 func (a *Advisor) Grace() time.Duration {
-	return max(leastGrace, a.lag/4, a.workTime()/tailPart) + max(a.Patience-usualPatience, 0)
+	return max(leastGrace, a.lag/4, a.workTime()/tailPart)
 }
 
 // Ending reports whether a short job with many readers has half of its pieces. The rest should then be close behind.
@@ -157,7 +165,7 @@ func (a *Advisor) updateCrew() {
 	if !a.job.Seats && (a.started || a.Swarm.Briefed()) && !a.Swarm.Volunteered(a.self) {
 		// A member with much to fetch reads its part in any case. It says so only if there is a crew that would pass it over.
 		needed := !a.enough(a.known) || !a.weighed && a.known < a.hands || !a.met && !a.Swarm.VolunteersNear()
-		if a.hasCrew() && needed || !a.hasCrew() && a.known > 0 && a.local == nil {
+		if a.hasCrew() && needed || !a.hasCrew() && a.known > 0 && !a.aloof {
 			a.Swarm.Volunteer()
 			a.countVolunteers()
 		}
@@ -259,9 +267,10 @@ func (a *Advisor) updateRound() {
 	}
 	cost := float64(lacks<<a.round) / float64(max(a.work, int64(a.job.Peers*a.job.ChunkSize)))
 	wait := max(leastRound, a.lag, 2*a.readTime, a.workTime())
-	wait = time.Duration(float64(wait)*(1+3*min(cost*cost, 1))) + max(a.Patience-usualPatience, 0)
+	added := max(a.Patience-usualPatience, 0)
+	wait = time.Duration(float64(wait)*(1+3*min(cost*cost, 1))) + added
 	stuck := a.now-a.waited >= wait && a.now-a.gaining >= wait/2
-	late := a.round == 0 && a.stall == 0 && a.now-max(a.waited, a.bulk) >= max(a.Grace(), a.readTime)
+	late := a.round == 0 && a.stall == 0 && a.now-max(a.waited, a.bulk) >= max(a.Grace(), a.readTime)+added
 	if starving && (stuck || late) && a.round < lastRound {
 		a.round, a.waited, a.stale, a.pressing = a.round+1, a.now, true, true
 		a.spares = max(2*a.spares+1, min(int(a.work/(spareShare*lacks)), 4*a.spares+3))
