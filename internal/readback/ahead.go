@@ -340,13 +340,6 @@ func (c *Checker) adoptAhead() {
 	}
 }
 
-// ReadsAhead reports whether the pass under way has begun with a read-ahead, and has neither rested for too long nor read anything again.
-func (c *Checker) ReadsAhead() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.aheadIn != 0 && c.aheadIn == c.passes && (c.atWork > 0 || c.rested+c.History.clock.now()-c.restBegan < longestRest)
-}
-
 // HaltAhead has any read-ahead stop soon. What it has read still counts.
 func (c *Checker) HaltAhead() {
 	if c.ahead != nil {
