@@ -41,7 +41,7 @@ The gate now also refuses a part of the digest that differs from the one on reco
 ## What stands in the way
 
 - **The target of 8.2 s for 100,000 files is missed.** The disk is busy from 0.6 s after the notice until the pass ends, but it moves 871 MB with a finished twin and 971 without, which is 7.0 and 7.8 s.
-  The seal's listing comes before that, and 0.7 to 1 s of publishing after it. To begin before the listing would gain up to 0.6 s, and was not built.
+  The seal's listing comes before that, and 0.7 to 1 s of publishing after it. The read-ahead [has since come to begin before the listing](one-look.md#the-start-and-the-end-of-the-night), and the night takes 8.3 to 8.8 s.
 - **A download that outlasts the pass still costs repeats,** of up to three copies, and a whole pass if it stalls for long. An agent could time its pass by its last night. That was not tried.
 - **The pass's processor time was not cut.** Of the 1.75 core-seconds of one of eight agents, it takes 0.47: BLAKE3 0.12, reading small files 0.12, reading large ones 0.07, and three stamps of each file 0.09.
   Under `--fresh` it reads 22 MB of 300, but takes 0.32 of 1.25. Half of that is the marks, whose lease is the only sign of a writer that has the file mapped.
