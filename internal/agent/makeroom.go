@@ -50,8 +50,10 @@ func (t *target) openShelf(job shelfState) {
 	t.shelf.mu.Lock()
 	defer t.shelf.mu.Unlock()
 	if t.shelf.job = job; t.working != (version{}) {
-		release := &observation{named: t.release.named} // without its list of files, since the owner stays through the next job's import
-		t.shelf.owner = &target{agent: t.agent, release: release, placed: placed{working: t.working, preparing: t.preparing, policy: t.policy, inherited: t.inherited}}
+		// The owner stays through the next job's import, so it must not lead to this job's list of files, as the policy's functions do.
+		release, policy := &observation{named: t.release.named}, t.policy
+		policy.Modes, policy.LateModes, policy.Handover, policy.SetAside = nil, nil, nil, event.ReportAside(t.Report)
+		t.shelf.owner = &target{agent: t.agent, release: release, placed: placed{working: t.working, preparing: t.preparing, policy: policy, inherited: t.inherited}}
 	}
 	t.Room.update(t.agent, func(self *tenant) { self.busy = false })
 }
