@@ -2,7 +2,7 @@ package planted
 
 // These lie in a seal's history, and in the pieces that are built from it.
 var inChanges = []mutant{
-	{"a patched listing goes unchecked", "seal/history.go", "plain != nil && bytes.Equal(sum[:], t.index.Unzipped)", "plain != nil && !bytes.Equal(sum[:], nil)",
+	{"a patched listing goes unchecked", "seal/history.go", "!bytes.Equal(sum.Sum(nil), t.index.Unzipped)", "bytes.Equal(sum.Sum(nil), nil)",
 		"seal.TestAPatchThatGivesAnotherListingIsNotBelieved", "the patch was believed"},
 	{"a wrong draft is not read again", "depot/drafts.go", "r != nil && len(r.drafted) > 0", "r != nil && false",
 		"fleettest.TestWrongRunsCostNoMoreThanNone", "does not match the seal"},

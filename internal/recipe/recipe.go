@@ -136,21 +136,28 @@ func readWindows(buf []byte, base io.ReaderAt, windows []window) ([]byte, error)
 
 // follow carries out the steps of a body.
 func follow(piece, body, old []byte) (copied int, err error) {
+	return eachRun(len(piece), body, old, func(run []byte) { piece = piece[copy(piece, run):] })
+}
+
+// eachRun calls emit with the bytes that the steps of a body make, in order. They must come to left.
+func eachRun(left int, body, old []byte, emit func([]byte)) (copied int, err error) {
 	literals := reader{rest: body}
 	steps := reader{rest: literals.bytes(literals.number(int64(len(body))))}
 	for end := int64(0); len(steps.rest) > 0; {
-		piece = piece[copy(piece, literals.bytes(steps.number(int64(len(piece))))):]
-		size := steps.number(int64(len(piece)))
+		own := literals.bytes(steps.number(int64(left)))
+		size := steps.number(int64(left - len(own)))
 		from := end + unzigzag(steps.number(2*int64(len(old))))
 		if end = from + size; size < leastCopy || from < 0 || end > int64(len(old)) {
 			return 0, ErrMalformed
 		}
-		piece, copied = piece[copy(piece, old[from:end]):], copied+int(size)
+		emit(own)
+		emit(old[from:end])
+		left, copied = left-len(own)-int(size), copied+int(size)
 	}
-	if steps.failed || literals.failed || len(literals.rest) != len(piece) {
+	if steps.failed || literals.failed || len(literals.rest) != left {
 		return 0, ErrMalformed
 	}
-	copy(piece, literals.rest)
+	emit(literals.rest)
 	return copied, nil
 }
 

@@ -143,9 +143,9 @@ func (h History) stream(b []byte, nth, stream int, limit int64) []byte {
 	return inflate(b[:sizes[stream]], limit)
 }
 
-// patch applies one stream of each of the newest n changes, the oldest first. It returns nil if one of them does not apply.
-func (h History) patch(old, b []byte, n, stream int, limit int64) []byte {
-	for _, nth := range slices.Backward(h.route(n)) {
+// patch applies one stream of each change of a route, the oldest first. It returns nil if one of them does not apply.
+func (h History) patch(old, b []byte, route []int, stream int, limit int64) []byte {
+	for _, nth := range slices.Backward(route) {
 		if old != nil {
 			old, _ = recipe.Patch(old, h.stream(b, nth, stream, limit), limit)
 		}
@@ -202,7 +202,7 @@ func (h History) Table(n int, b, old []byte, size int64) []byte {
 	if !h.has(n, entriesStream) {
 		return nil
 	}
-	return h.patch(old, b, n, entriesStream, 2*max(size, int64(len(old))))
+	return h.patch(old, b, h.route(n), entriesStream, 2*max(size, int64(len(old))))
 }
 
 // NextListing makes this seal's listing of an earlier one, if that costs no more reads than ReadListing. Otherwise, or if the result does
@@ -222,15 +222,55 @@ func (t *Trailer) NextListing(old []byte, sealSize int64, chunkSize int, changes
 	if err != nil || !h.Holds(n, b) {
 		return nil, err
 	}
-	if plain = h.patch(plain, b, n, namesStream, limit); !t.isUnzippedListing(plain) {
+	route := h.route(n)
+	if plain = h.patch(plain, b, route[1:], namesStream, limit); plain == nil {
 		return nil, nil
 	}
-	entries := len(plain) - int(t.index.Writes.Size)
-	listing := deflate(plain[:entries], flate.BestSpeed)
+	// An unzipped listing may be a peer's largest buffer, so the new one is never in memory. One pass hashes it, and another zips it.
+	last, sum, size := h.stream(b, route[0], namesStream, limit), sha256.New(), new(byteCount)
+	if recipe.PatchTo(io.MultiWriter(sum, size), plain, last, limit) != nil || !bytes.Equal(sum.Sum(nil), t.index.Unzipped) || int64(*size) < t.index.Writes.Size {
+		return nil, nil
+	}
+	z := newListingZipper(int64(*size)-t.index.Writes.Size, len(old)+len(old)/16)
+	_ = recipe.PatchTo(z, plain, last, limit) // which has just succeeded
+	listing, writes := z.finish()
 	if leastSize(listingWeight(listing)) > sealSize {
 		return nil, nil
 	}
-	return append(listing, plain[entries:]...), nil
+	return append(listing, writes...), nil
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(b []byte) (int, error) {
+	*c += byteCount(len(b))
+	return len(b), nil
+}
+
+// A listingZipper takes an unzipped listing. It zips the entries, and keeps the times of writing that follow them.
+type listingZipper struct {
+	entries int64 // bytes that are yet to come
+	zipper  *flate.Writer
+	zipped  *bytes.Buffer
+	writes  []byte
+}
+
+func newListingZipper(entries int64, likelySize int) *listingZipper {
+	z := &listingZipper{entries: entries, zipped: bytes.NewBuffer(make([]byte, 0, likelySize))}
+	z.zipper, _ = flate.NewWriter(z.zipped, flate.BestSpeed) // the level is valid, and memory takes every write
+	return z
+}
+
+func (z *listingZipper) Write(b []byte) (int, error) {
+	n := min(int64(len(b)), z.entries)
+	z.entries, z.writes = z.entries-n, append(z.writes, b[n:]...)
+	_, err := z.zipper.Write(b[:n])
+	return len(b), err
+}
+
+func (z *listingZipper) finish() (listing, writes []byte) {
+	_ = z.zipper.Close()
+	return z.zipped.Bytes(), z.writes
 }
 
 func (t *Trailer) isUnzippedListing(plain []byte) bool {
