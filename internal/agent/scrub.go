@@ -92,18 +92,16 @@ func (l *lookout) look(a *agent, v version) {
 	if e, wrong := a.firstWrong(v, d.sample); wrong {
 		l.suspect = []entry{e}
 	} else if began := time.Now(); !began.Before(l.due) && len(d.sample) > 0 {
-		count := 0
-		if outline, err := depot.ReadOutline(root); err == nil {
-			count, l.suspect = outline.Count, wrongEntries(outline, root)
-		}
+		var count int
+		l.suspect, count = wrongEntries(root)
 		l.due = time.Now().Add(max(leastPause, pauseFactor*time.Since(began), time.Duration(count)*entryPause))
 	}
 }
 
-// wrongEntries returns one of a copy's wrong entries, or nil.
-func wrongEntries(outline *depot.Outline, root string) []entry {
+// wrongEntries returns one of a copy's wrong entries, or nil, and how many entries it has.
+func wrongEntries(root string) (wrong []entry, count int) {
 	found := make(chan entry, 1)
-	outline.MayList(func(f dataset.File) bool {
+	head, err := depot.Search(root, func(f dataset.File) bool {
 		e := entryOf(f)
 		if f.Seal || !e.wrongIn(root) {
 			return false
@@ -115,10 +113,12 @@ func wrongEntries(outline *depot.Outline, root string) []entry {
 		}
 		return true
 	})
-	if len(found) == 0 {
-		return nil
+	if err != nil {
+		return nil, 0
+	} else if len(found) > 0 {
+		wrong = []entry{<-found}
 	}
-	return []entry{<-found}
+	return wrong, head.Count
 }
 
 // keepScrubbing reads the version in use back once, and again in each period, unless a job does. It runs until ctx ends.

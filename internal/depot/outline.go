@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -11,37 +12,92 @@ import (
 	"mete/internal/store"
 )
 
-// An Outline is a job's record in a tenth of the memory that ReadPast takes. Its header has Files only if an earlier release wrote it.
-type Outline struct {
+// A Head is a job's record without its list of files. Its header has Files only if an earlier release wrote it.
+type Head struct {
 	recordHeader
 	Published, Finished bool // as in store.Past
 	Count               int  // of the files
 
 	beside string       // the output whose state folder has it
 	id     dataset.Hash // of its store
-	pages  encodedFiles
+}
+
+// An Outline is a job's record in a tenth of the memory that ReadPast takes.
+type Outline struct {
+	Head
+	pages encodedFiles
 }
 
 // ReadOutline reads an output's record.
 func ReadOutline(out string) (*Outline, error) {
-	r := &Outline{beside: out}
-	past, err := store.ReadOutline(out, &r.pages)
+	r := new(Outline)
+	head, err := readHead(out, r.pages.AppendPage)
+	if head == nil {
+		return nil, err
+	}
+	r.Head = *head
+	return r, err
+}
+
+// ReadHead is ReadOutline for a caller that needs none of the files.
+func ReadHead(out string) (*Head, error) { return readHead(out, func([]byte) {}) }
+
+// searchedPages is how many pages a Search has in memory.
+const searchedPages = 32
+
+// Search calls wanted with the files in an output's record, from several goroutines, until it returns true or a page is damaged.
+// Few of the files are in memory at a time, so it suits a search that takes long.
+func Search(out string, wanted func(dataset.File) bool) (*Head, error) {
+	var batch Outline
+	ended := false
+	searchBatch := func() { ended, batch.pages = ended || batch.MayList(wanted), nil }
+	head, err := readHead(out, func(page []byte) {
+		if batch.pages.AppendPage(page); len(batch.pages) == searchedPages {
+			searchBatch()
+		}
+	})
+	if err == nil {
+		batch.Head = *head
+		searchBatch()
+	}
+	return head, err
+}
+
+// A pageCounter passes on the pages of a record, and notes what shows whether any is missing.
+type pageCounter struct {
+	take  func(page []byte)
+	files uint64 // as the first page has it
+	pages int
+}
+
+func (c *pageCounter) AppendPage(page []byte) {
+	if c.pages++; c.pages == 1 {
+		c.files, _ = binary.Uvarint(page)
+	}
+	c.take(page)
+}
+
+// readHead gives take each page of files, which lasts only for that call.
+func readHead(out string, take func(page []byte)) (*Head, error) {
+	counter := &pageCounter{take: take}
+	past, err := store.ReadOutline(out, counter)
 	if err != nil {
 		return nil, err
 	}
+	r := &Head{beside: out, id: past.ID, Published: past.Published, Finished: past.Finished}
 	header, current, err := decodeHeader(past.Meta)
 	if !current {
 		header, err = importRecord(past.Meta)
 		r.Count = header.Files.Len()
 	} else if err == nil {
-		r.Count, err = r.pages.count()
+		r.Count, err = countOf(counter.files, counter.pages)
 	}
-	r.recordHeader, r.id, r.Published, r.Finished = header, past.ID, past.Published, past.Finished
+	r.recordHeader = header
 	return r, err
 }
 
 // Table returns the table of the job's seal, as far as it is kept.
-func (r *Outline) Table() ([]byte, error) { return store.ReadTable(r.beside) }
+func (r *Head) Table() ([]byte, error) { return store.ReadTable(r.beside) }
 
 // MayList reports false only if the job has no file that is wanted. It calls wanted from several goroutines.
 func (r *Outline) MayList(wanted func(dataset.File) bool) bool {
@@ -101,7 +157,7 @@ func (r *Outline) eachPage(visit func(*decodedPage)) error {
 }
 
 // MayGoOn reports false only if the billing period of this finished job, whose copy is or was at out, does not go on in j.
-func (r *Outline) MayGoOn(out string, j *job.Job) bool {
+func (r *Head) MayGoOn(out string, j *job.Job) bool {
 	noted, err := nightNote.Read(out)
 	return r.id == j.ID || !r.Packed || err == nil && (noted.Job == j.ID || !noted.Over) || len(r.SealPages) == 0 && len(j.SealPages) > 0
 }

@@ -54,12 +54,19 @@ func (e *encodedFiles) AppendPage(encoded []byte) { *e = append(*e, bytes.Clone(
 
 // count returns the number of files, unless a page is missing.
 func (e encodedFiles) count() (int, error) {
-	if len(e) > 0 {
-		if count, _ := binary.Uvarint(e[0]); count/filesPerPage+1 == uint64(len(e)) && count <= dataset.MaxEntries+1 {
-			return int(count), nil
-		}
+	if len(e) == 0 {
+		return 0, spool.ErrDamaged
 	}
-	return 0, spool.ErrDamaged
+	stated, _ := binary.Uvarint(e[0])
+	return countOf(stated, len(e))
+}
+
+// countOf returns the number of files that a record states, if it has the pages for that.
+func countOf(stated uint64, pages int) (int, error) {
+	if stated/filesPerPage+1 != uint64(pages) || stated > dataset.MaxEntries+1 {
+		return 0, spool.ErrDamaged
+	}
+	return int(stated), nil
 }
 
 // decode returns the files, if they have this sum. If the process has such a list already, that is the result, and no page is decoded.

@@ -109,3 +109,26 @@ func TestANoteOfSumsFromAnEarlierReleaseStillCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchSeesEachFileOfARecordOnce(t *testing.T) {
+	t.Parallel()
+	files := make([]dataset.File, (searchedPages+1)*filesPerPage+1)
+	for n := range files {
+		files[n] = dataset.File{Name: fmt.Sprintf("%06d", n), Size: 1, Version: "v", ModTime: int64(n)}
+	}
+	j, err := job.Guarded(job.Spec{Peers: 1, ChunkSize: 100, Rule: job.Crash, Files: dataset.ListOf(files)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	out := filepath.Join(t.TempDir(), "out")
+	record(t, out, j)
+	for _, endsAtOnce := range []bool{false, true} {
+		seen := make([]int, len(files))
+		head, err := Search(out, func(f dataset.File) bool { seen[f.ModTime]++; return endsAtOnce })
+		if err != nil || head.Count != len(files) {
+			t.Fatalf("the record was not read: %v", err)
+		} else if least, most := slices.Min(seen), slices.Max(seen); endsAtOnce && slices.Max(seen[1:]) != 0 || !endsAtOnce && least != 1 || most != 1 {
+			t.Errorf("files were seen %d to %d times; the first was wanted: %t", least, most, endsAtOnce)
+		}
+	}
+}

@@ -15,7 +15,7 @@ func Defer(out string) *Replica {
 	out, err := state.Locate(out)
 	if err != nil {
 		return nil
-	} else if outline, err := depot.ReadOutline(out); err != nil || !outline.Published {
+	} else if outline, err := depot.ReadHead(out); err != nil || !outline.Published {
 		return nil
 	}
 	return &Replica{out: out, root: out, phase: published}

@@ -19,7 +19,7 @@ func (h *importer) takeFromJobs() error {
 		if p.refetching() || h.finished && p.root == h.out {
 			continue
 		}
-		outline, err := depot.ReadOutline(p.out)
+		outline, err := depot.ReadHead(p.out)
 		if err != nil {
 			continue
 		}
