@@ -47,12 +47,19 @@ func (t *files) relisted(name string) {
 	t.listed.Add(name)
 }
 
-// takeUnsynced returns what the next sync must cover, and which of those files have new names.
-func (t *files) takeUnsynced() (dirty, unnamed []int32, listed sorted.Set) {
+// regranted is relisted for the access of a staged file. It keeps no name, since there may be millions.
+func (t *files) regranted(file int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	dirty, listed = t.dirty, t.listed
-	t.dirty, t.listed = nil, sorted.NewSet()
+	t.granted = append(t.granted, int32(file))
+}
+
+// takeUnsynced returns what the next sync must cover, and which of those files have new names.
+func (t *files) takeUnsynced() (dirty, unnamed, granted []int32, listed sorted.Set) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	dirty, granted, listed = t.dirty, t.granted, t.listed
+	t.dirty, t.granted, t.listed = nil, nil, sorted.NewSet()
 	for _, file := range dirty {
 		f := &t.each[file]
 		if !f.named {
@@ -60,13 +67,13 @@ func (t *files) takeUnsynced() (dirty, unnamed []int32, listed sorted.Set) {
 		}
 		f.dirty, f.named = false, true
 	}
-	return dirty, unnamed, listed
+	return dirty, unnamed, granted, listed
 }
 
 // sync makes every change so far durable. anyFile is open, and on the same
 // disk. It never overlaps a move.
 func (t *files) sync(anyFile disk.File) error {
-	dirty, unnamed, listed := t.takeUnsynced()
+	dirty, unnamed, granted, listed := t.takeUnsynced()
 	listFolders := sync.OnceFunc(func() {
 		for _, file := range unnamed {
 			t.listAbove(listed, t.stagedName(int(file)))
@@ -75,7 +82,7 @@ func (t *files) sync(anyFile disk.File) error {
 	if len(dirty) <= maxSyncs {
 		listFolders()
 	}
-	if calls := len(dirty) + listed.Len(); calls > maxSyncs && disk.SyncAllIsQuicker(t.fs, t.dir, calls) {
+	if calls := len(dirty) + len(granted) + listed.Len(); calls > maxSyncs && disk.SyncAllIsQuicker(t.fs, t.dir, calls) {
 		if err := anyFile.SyncAll(); !errors.Is(err, errors.ErrUnsupported) {
 			return disk.Fatal(err)
 		}
@@ -88,6 +95,10 @@ func (t *files) sync(anyFile disk.File) error {
 		return disk.Fatal(err)
 	}
 	listFolders()
+	slices.Sort(granted)
+	for _, file := range granted {
+		listed.Add(t.stagedName(int(file)))
+	}
 	for page := range listed.Pages() {
 		var names []string
 		for name := range listed.Page(page) {

@@ -24,10 +24,11 @@ type accessPlan struct {
 	lastAt bool      // that copy is there
 	listed sourceMode
 
-	grants   *sorted.Map[grant] // Left is what each is to have, until apply
-	pending  sorted.Set         // the names that lack that
-	kept     []bool             // by file: it is the last copy's own, and has the access that is due
-	stamping *stamping          // of the files that have it, unless this is a repair
+	grants         *sorted.Map[grant] // Left is what each is to have, until apply
+	pendingFolders sorted.Set         // those that lack that
+	pendingFiles   []bool             // likewise, by file
+	kept           []bool             // by file: it is the last copy's own, and has the access that is due
+	stamping       *stamping          // of the files that have it, unless this is a repair
 
 	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
 	// withheldByID has the bits that the source has taken from those files.
@@ -39,7 +40,7 @@ type accessPlan struct {
 // planAccess records the operator's changes to the last copy. It sets no access, since it may have to copy a file into a folder
 // that is to be read-only. marks are the last survey's. The caller holds the lock of the overrides.
 func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err error) {
-	p = &accessPlan{Store: s, repair: repair, listed: s.listedModes(), grants: newGrants(), pending: sorted.NewSet()}
+	p = &accessPlan{Store: s, repair: repair, listed: s.listedModes(), grants: newGrants(), pendingFolders: sorted.NewSet(), pendingFiles: make([]bool, s.layout.Files.Len())}
 	if err := p.openLast(); err != nil {
 		return nil, err
 	}
@@ -249,8 +250,10 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info, ha
 			ready = false
 		}
 	}
-	if ready = ready && due == have; !ready {
-		p.pending.Add(strings.Clone(name))
+	if ready = ready && due == have; file != noFile {
+		p.pendingFiles[file] = !ready
+	} else if !ready {
+		p.pendingFolders.Add(strings.Clone(name))
 	}
 	g.ID, g.Left = info.ID, due
 	p.grants.Set(strings.Clone(name), g)
@@ -333,15 +336,7 @@ func (p *accessPlan) apply() error {
 	if err := p.saveLast(); err != nil {
 		return err
 	}
-	err := eachEntry(p.fs, p.pending.Map, func(fsys disk.FS, name string, _ struct{}) error {
-		g, _ := p.grants.Get(name)
-		path := disk.Join(p.files.stage, name)
-		p.files.relisted(path)
-		g, err := g.set(fsys, path, g.Left)
-		p.grants.Set(name, g)
-		return err
-	})
-	if err != nil {
+	if err := p.setPending(); err != nil {
 		return err
 	} else if !p.repair {
 		p.last = nil // it is large
@@ -353,6 +348,32 @@ func (p *accessPlan) apply() error {
 		}
 	}
 	return nil
+}
+
+// setPending gives its access to all on the stage that lacks it. That is every file, when a version first shares them with the last.
+func (p *accessPlan) setPending() error {
+	set := func(fsys disk.FS, name string) error {
+		g, _ := p.grants.Get(name)
+		g, err := g.set(fsys, disk.Join(p.files.stage, name), g.Left)
+		p.grants.Set(name, g)
+		return err
+	}
+	if slices.Contains(p.pendingFiles, true) {
+		err := disk.Each(p.fs, len(p.pendingFiles), func(fsys disk.FS, file int) error {
+			if !p.pendingFiles[file] {
+				return nil
+			}
+			p.files.regranted(file)
+			return set(fsys, p.layout.Files.At(file).Name)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return eachEntry(p.fs, p.pendingFolders.Map, func(fsys disk.FS, name string, _ struct{}) error {
+		p.files.relisted(disk.Join(p.files.stage, name))
+		return set(fsys, name)
+	})
 }
 
 // saveLast saves the records of the last copy, unless the stage is about to replace that.
