@@ -50,22 +50,35 @@ Giving packed lists the room for garbage that slices get, with a collection befo
 
 So a list that is just long enough to be packed costs up to a fifth more time. [The manual](../docs/limits.md#memory) has the peaks for larger trees.
 
+Unpacking is 9.5% of the processor time of two nights of 200,000 files. It is spread over dozens of passes, and the dearest has 1.5%. No one field or caller explains it, so it was left.
+
+## The later night
+
+After packing, a later night of 500,000 files still took 237 to 262 MiB. The guess was that its peak is the import's, as it was for a million. A profile after each collection showed a higher one,
+at publishing: 168 MiB live, against 154. That night is the first whose version shares its files by links, so every file loses its write bits.
+
+| Change | Live MiB that the profiles showed for it, at 500,000 files |
+|---|---|
+| The shelf's copy of the policy has no functions of the last job. A heap dump showed that `LateModes` kept the list, and `SetAside` the layout | 37, during the import |
+| Files whose access is to change are noted by number, and not in two sets of names | About 19, at publishing |
+| The search for missing files reads a record in batches, and the import reads only its head | 17, whenever either falls on a peak |
+| The listing's last patch is applied as a stream | One unzipped listing, of 23. The zipping is now on one core |
+| The import's leads and the journal's frames are sized first | Not measured alone |
+
+In single runs with a profiler, on four busy cores, the night's resident peak was 257 MiB before, 243 with the first and the last two changes, and 226 with all.
+With no profiler, on eight cores, six later nights took 220 to 222. A million files with a release fell from 480 to 322, in one run.
+
 ## What stands in the way of a million
 
-A later night's peak is at the end of the import. Its profile for a million files, in MiB of live heap:
+No profile was made of a million files after those changes. At half a million, three moments each have 125 to 145 MiB live, and twice that does not fit.
 
-| What | MiB |
-|---|--:|
-| Two lists, with their sizes | 122 |
-| Two layouts | 25 |
-| The records of the packs' roots, before they are written | 36 |
-| The importer's roots by file | 35 |
-| The last job's record, as it is stored | 32 |
-| Leads to the files that are in place | 17 |
-| Watched folders | 12 |
-| The store's state by file, and its log of links | 20 |
+| Moment | Beside one list and its layout, of 38 MiB |
+|---|---|
+| The next listing is made | The last listing unzipped, 23; both zipped, 25; the rest of the job that still serves |
+| The import ends | Its roots by file, 17; the same as records, 18; leads, 9 |
+| The copy is published | The grants of two versions and their receipts, about 25; roots of the changed packs, 14 |
 
-The import does not need the last list and its layout, which are 73 of that; what keeps them was not found. The three tables of roots could go piece by piece.
-Before the import, making the seal's next listing of the last has both in memory unzipped, at 45 MiB each, beside the job that still serves. That alone reaches 304 MiB.
+The two tables of roots could go piece by piece, but a rebuilt table of the seal needs the first after the second is written. At publishing the runtime's own overhead was also about 50 MiB,
+by its limit, probably in half-empty spans. A first night with a seal takes 344 MiB for a million files, and was not profiled.
 
 An idle agent still keeps about 110 bytes for each file, as it serves its last job. A vault's own listing is still a slice until the look ends, and a seal that is fitted to one makes a second.

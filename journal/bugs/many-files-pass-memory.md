@@ -6,7 +6,7 @@
 
 **Cause.** The list of files took 290 bytes for each, an agent had two arrays at once, and copies of the policy kept the seal's table.
 
-**Fix, in part.** Long lists are [packed](../packed-list.md). Half a million files now take about 200 MiB on a first night, and 237 to 261 on a later one.
-Of twelve later nights of agents, two passed 256, both with a release. A million take 254 and 480. So the bug stays open.
+**Fix, in part.** Long lists are [packed](../packed-list.md). Half a million files now take about 200 MiB on a first night, and 220 to 222 on a later one, in six runs with a seal or a release.
+A million take 249 and 322 with a release, and 344 and 318 with a seal. So the bug stays open for those.
 
 **Tests.** `TestTwoJobsOfHalfAMillionFilesFitIn85MiB` and `TestAShelfKeepsNoListOfFilesAlive` pass. `TestTheLargestTreesJobFitsIn256MiB` is still expected to fail.
