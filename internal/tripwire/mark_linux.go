@@ -10,7 +10,25 @@ import (
 )
 
 // marks is the inotify instance behind every Mark of this process. Nobody reads its events.
-var marks = sync.OnceValues(func() (int, error) { return unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC) })
+var marks lastingInstance
+
+// A lastingInstance is opened on demand, and never closed.
+type lastingInstance struct {
+	mu     sync.Mutex
+	fd     int
+	opened bool
+}
+
+// get asks the kernel again after a refusal, since other programs may have held all of the user's instances only for a moment.
+func (i *lastingInstance) get() (fd int, err error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if !i.opened {
+		i.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		i.opened = err == nil
+	}
+	return i.fd, err
+}
 
 // MarkOf returns the present Mark of a file that is open for reading.
 //
@@ -28,7 +46,7 @@ func markOpen(fd int) Mark {
 
 // watchForWrites returns the number of the watch on a file, which it adds if there is none.
 func watchForWrites(path string, flags uint32) Mark {
-	instance, err := marks()
+	instance, err := marks.get()
 	if err != nil {
 		return 0
 	}
@@ -57,7 +75,7 @@ func openToLook(path string) (fd int, err error) {
 }
 
 func unmark(m Mark) {
-	if instance, err := marks(); err == nil {
+	if instance, err := marks.get(); err == nil {
 		_, _ = unix.InotifyRmWatch(instance, uint32(m)) // fails if the watch has ended
 	}
 }

@@ -40,6 +40,29 @@ func TestMarksKeepToTheirAllowanceAndAreGivenBack(t *testing.T) {
 	}
 }
 
+// This test is not parallel, since for a moment the process can open nothing.
+func TestARefusedInstanceIsAskedForAgain(t *testing.T) {
+	var was unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &was); err != nil {
+		t.Fatal(err)
+	} else if err := unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: was.Max}); err != nil {
+		t.Fatal(err)
+	}
+	var instance lastingInstance
+	_, refusal := instance.get()
+	if err := unix.Setrlimit(unix.RLIMIT_NOFILE, &was); err != nil || refusal == nil {
+		t.Fatalf("the kernel refused nothing, or the limit stays: %v", err)
+	}
+	fd, err := instance.get()
+	if err != nil {
+		t.Fatalf("the refusal outlasted its cause: %v", err)
+	}
+	defer unix.Close(fd)
+	if again, err := instance.get(); again != fd || err != nil {
+		t.Errorf("the instance was %d, and is now %d (%v)", fd, again, err)
+	}
+}
+
 func TestOnlyACloneThatNobodyHasWrittenToHasTheSameBlocks(t *testing.T) {
 	dir := t.TempDir()
 	original, other := writeFile(t, filepath.Join(dir, "a")), writeFile(t, filepath.Join(dir, "b"))

@@ -114,8 +114,10 @@ func TestAFileThatIsLeftAloneKeepsItsMark(t *testing.T) {
 	file, err := os.Open(path)
 	Must(t, err)
 	defer file.Close()
-	if first := tripwire.MarkOf(file); !tripwire.MarkOf(file).Proves(first) {
-		t.Error("the vault would hash the file for every listing")
+	if first, second := tripwire.MarkOf(file), tripwire.MarkOf(file); !second.Proves(first) {
+		spare, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+		unix.Close(spare)
+		t.Errorf("the vault would hash the file for every listing: its marks are %d and %d (asking for an inotify instance gives: %v)", first, second, err)
 	}
 }
 
