@@ -62,7 +62,7 @@ func (b *Body) write(p []byte, off int64) {
 		if _, err := b.file.WriteAt(p, off); err == nil {
 			return
 		}
-		b.memory = make([]byte, off, b.size)
+		b.memory = make([]byte, off, max(off, b.size))
 		_, _ = b.file.ReadAt(b.memory, 0) // the section's hash judges the result
 	}
 	b.memory = append(b.memory[:off], p...)

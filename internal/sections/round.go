@@ -26,7 +26,7 @@ type round struct {
 	waits     []context.Context     // the round goes on when all have ended
 	queued    map[purpose]time.Time // when the node was first told to wait in each circle
 	notBefore time.Time             // for a purchase, since some node was too busy to send the section
-	heard     []mesh.Target         // referrals
+	heard     []mesh.Target         // referrals, and callees that were busy
 }
 
 // A visit is one call to a meeting point.
@@ -153,7 +153,7 @@ func (s *search) visit(ctx context.Context, c circle, v *visit, heard func()) {
 	turn := r.turnAt(c.name, queue.place)
 	defer r.wait(ctx, turn)()
 	r.change(func() { v.outcome = result })
-	r.note(verdict, turn)
+	r.note(v.point, verdict, turn)
 	heard()
 	targets, searches := s.targets(v.point, queue.referrals)
 	r.change(func() { r.heard = append(r.heard, targets...) })
@@ -163,7 +163,7 @@ func (s *search) visit(ctx context.Context, c circle, v *visit, heard func()) {
 		next, over := context.WithCancel(ctx)
 		calls.Go(func() {
 			defer over()
-			r.note(s.follow(ctx, to, searches[n]), turn)
+			r.note(to, s.follow(ctx, to, searches[n]), turn)
 		})
 		if n == 0 { // the second is the node just before this one, by way of which a deputy's purchase comes
 			defer time.AfterFunc(deputyWait, over).Stop()
@@ -193,11 +193,17 @@ func (r *round) turnAt(circle purpose, place int) time.Time {
 	return r.queued[circle].Add(deputyWait * time.Duration(math.Pow(deputyFactor, float64(min(place, last)-1))))
 }
 
-// note keeps the node from buying before its turn, if a callee has the section and is only busy.
-func (r *round) note(v verdict, turn time.Time) {
+// note keeps the node from buying before its turn, if a callee has the section and is only busy. Meanwhile poll asks that callee again.
+func (r *round) note(from mesh.Target, v verdict, turn time.Time) {
+	if v != busy {
+		return
+	}
 	r.change(func() {
-		if v == busy && turn.After(r.notBefore) {
+		if turn.After(r.notBefore) {
 			r.notBefore = turn
+		}
+		if !slices.Contains(r.heard, from) {
+			r.heard = append(r.heard, from)
 		}
 	})
 }

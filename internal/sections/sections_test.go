@@ -239,6 +239,16 @@ func TestTheOneNodeToJoinIsNoObstacle(t *testing.T) {
 			s.nodes = s.nodes[1:]
 			s.net.Pause("n0")
 		}, 2 * time.Second, 2},
+		"if it has the section, and is busy at first": {func(s *site) {
+			point := s.nodes[0]
+			s.nodes = s.nodes[1:2]
+			point.shelf.Put(s.section.ID, s.content())
+			point.host.Handle(Protocol, func(_ context.Context, _ mesh.Remote, conn net.Conn) {
+				readRequest(bufio.NewReader(conn))
+				lies["always busy"](s, conn)
+			})
+			time.AfterFunc(time.Second/2, func() { point.host.Handle(Protocol, point.answer) })
+		}, 2 * time.Second, 0},
 		"if it starts last": {func(s *site) {
 			s.nodes = s.nodes[1:]
 			s.net.Refuse("n0")
@@ -518,6 +528,20 @@ func TestADiskThatTakesNothingStopsNothing(t *testing.T) {
 		}
 		s.expect(0, 0, 1)
 	})
+}
+
+func TestAResumedTransferEndsOnADiskThatRefusesWrites(t *testing.T) {
+	s := newSite(t)
+	out := s.output()
+	if err := os.WriteFile((Name(s.section.ID) + receivedSuffix).In(state.Dir(out)), s.content()[:1000], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var r receiver
+	r.init(ShelfOf(out), s.section, nil)
+	r.body.file.Close() // so that each write fails
+	if r.end() != nil {
+		t.Error("a part has passed for the whole")
+	}
 }
 
 func TestADamagedSectionIsNotKept(t *testing.T) {
