@@ -54,6 +54,27 @@ func TestNothingIsBoughtThatTheFleetHas(t *testing.T) {
 			_, read := r.takeBill()
 			return overpaid(read, releaseChunks/10)
 		}},
+		"unless loans trickle to a member with an overdraft": {2, func(r releaser) error {
+			r.flags = append(r.flags, "--beta", "0")
+			r.publish("A", "A")
+			r.Peers.Agent(r.flags...)
+			r.reach("A", r.Peers...)
+			r.publish("B", "B", "--no-switch")
+			r.point("B", "--to", "p0")
+			r.expectKept(r.Peers[0], "A", "B")
+			wiped := r.Peers[1]
+			wiped.Stop()
+			r.Peers[0].Stop()
+			r.Peers[0].Agent(append(r.flags, "--upload-limit", "12kB")...)
+			r.Must(os.RemoveAll(wiped.Out))
+			r.takeBill()
+			wiped.Agent(append(r.flags, "--overdraft", "all")...)
+			r.reach("A", wiped)
+			if _, read := r.takeBill(); read < releaseChunks/2 {
+				return fmt.Errorf("the member has waited for loans, and read only %d chunks", read)
+			}
+			return nil
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, c.peers, func(f *Fleet) {
