@@ -19,6 +19,7 @@ func (f *Fetch) shareSections() {
 		}
 	}
 	f.Terms.Sections = sections.NewExchange(host, f.Peer.Out).Use(place)
+	f.Peer.Sought = f.Terms.Sections.Sought
 }
 
 // leavePortToJob has the port open only while a job runs, since other nodes take a closed one to mean that this node has left.

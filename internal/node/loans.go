@@ -213,9 +213,9 @@ func (l *loans) Take(piece int, data []byte) bool {
 	return sound
 }
 
-// stayForBorrowers returns once nobody borrows from this node, or it has stayed for long enough.
+// stayForBorrowers returns once nobody borrows from this node or waits for its list of files, or it has stayed for long enough.
 func (l *loans) stayForBorrowers() {
-	for began := time.Now(); l.lender.Busy() && time.Since(began) < longestLending; {
+	for began := time.Now(); (l.lender.Busy() || l.cfg.Sought != nil && l.cfg.Sought()) && time.Since(began) < longestLending; {
 		select {
 		case <-l.ctx.Done():
 			return

@@ -30,6 +30,8 @@ const (
 	mostQueues, queuesEach, queueLength = 256, 8, 256
 	// queueLife is how long a queue outlasts its latest caller.
 	queueLife = 10 * time.Minute
+	// returnsWithin is how long a caller that was turned away may take to call again, and one that has been served to begin its job.
+	returnsWithin = 10 * time.Second
 )
 
 // An Exchange passes the sections of one output between this node and the others of its fleet. Its methods may be called concurrently.
@@ -43,6 +45,16 @@ type Exchange struct {
 	searches []*search
 	calls    []*call
 	queues   []*queue // the one that was last used comes last
+	// soughtUntil is put off by each caller that is turned away, and until it passes by each that is served.
+	soughtUntil time.Time
+}
+
+// Sought reports whether nodes that this one has kept waiting for a section may still be on their way to the job.
+// They are in no job yet, so nothing else makes a node stay for them.
+func (x *Exchange) Sought() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return time.Now().Before(x.soughtUntil)
 }
 
 // A Place says where a node stands in its fleet.
@@ -178,6 +190,7 @@ func (x *Exchange) admit(c *call, why purpose) bool {
 		}
 	}
 	if alike >= most && served == nil {
+		x.soughtUntil = time.Now().Add(returnsWithin)
 		return false
 	} else if alike >= most {
 		served.end()
@@ -191,6 +204,9 @@ func (x *Exchange) dismiss(c *call) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.calls = slices.DeleteFunc(x.calls, func(other *call) bool { return other == c })
+	if now := time.Now(); now.Before(x.soughtUntil) {
+		x.soughtUntil = now.Add(returnsWithin)
+	}
 }
 
 // A queue has the nodes of one circle that have asked this one for a section, in order.

@@ -544,6 +544,27 @@ func TestAResumedTransferEndsOnADiskThatRefusesWrites(t *testing.T) {
 	}
 }
 
+func TestANodeIsSoughtOnlyAfterItHasTurnedACallerAway(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		var x Exchange
+		served := &call{}
+		for x.admit(served, polling); ; {
+			if x.Sought() {
+				t.Fatal("it is sought, though it serves every caller")
+			} else if !x.admit(&call{}, polling) {
+				break
+			}
+		}
+		time.Sleep(returnsWithin / 2)
+		x.dismiss(served)
+		for _, want := range []bool{true, false} {
+			if time.Sleep(returnsWithin * 3 / 4); x.Sought() != want {
+				t.Errorf("Sought should be %v", want)
+			}
+		}
+	})
+}
+
 func TestADamagedSectionIsNotKept(t *testing.T) {
 	faketime.Test(t, func(t *testing.T) {
 		s := newSite(t)
