@@ -854,7 +854,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [cost-omits-dropped-answers](cost-omits-dropped-answers.md): The `cost` event left out the answers that mete gave up
 - [crashed-node-leaves-with-holders](crashed-node-leaves-with-holders.md): A crashed node was forgotten with the nodes that knew it
 - [daemonset-pod-never-ready](daemonset-pod-never-ready.md): No pod of the DaemonSets became ready
-- [datasets-exhaust-descriptors](datasets-exhaust-descriptors.md): An agent with thirty datasets of small files runs out of open files (open)
+- [datasets-exhaust-descriptors](datasets-exhaust-descriptors.md): An agent with thirty datasets of small files runs out of open files
 - [datasets-jam-on-inodes](datasets-jam-on-inodes.md): Two datasets shared out the last inodes
 - [datasets-rebuy-shared-file](datasets-rebuy-shared-file.md): A dataset bought a file that the agent's other dataset had
 - [dead-member-fires-no-alert](dead-member-fires-no-alert.md): A dead member fired no alert
@@ -868,21 +868,21 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [edited-file-fails-on-directory-bucket](edited-file-fails-on-directory-bucket.md): An edited large file could not be published to a directory bucket
 - [equal-files-use-up-ports](equal-files-use-up-ports.md): Files with one size and one mtime each took a new connection (open)
 - [equal-releases-share-roots-files](equal-releases-share-roots-files.md): Releases of one content shared inodes without --hard-links
-- [every-node-buys-file-list](every-node-buys-file-list.md): Every node buys a release's whole list of files (open)
+- [every-node-buys-file-list](every-node-buys-file-list.md): Every node buys a release's whole list of files
 - [failed-query-stalls-sealed-get](failed-query-stalls-sealed-get.md): A server that fails queries stalled each sealed `get`
 - [firewall-hides-node-from-wait](firewall-hides-node-from-wait.md): A firewall hid an agent from the wait
 - [first-failure-loses-region](first-failure-loses-region.md): One throttled request lost the bucket's region
 - [fix-after-rollback-rebuys-file](fix-after-rollback-rebuys-file.md): After a rollback, the mended release cost the whole of a large file
 - [follower-clock-blinds-status](follower-clock-blinds-status.md): One follower's time blinded status
 - [full-disk-rejects-releases](full-disk-rejects-releases.md): A --prepare that ran out of room rejected a sound release
-- [full-follower-awaits-gone-members](full-follower-awaits-gone-members.md): A follower with every piece waits for members that have left (open) (open)
+- [full-follower-awaits-gone-members](full-follower-awaits-gone-members.md): A follower with every piece waits for members that have left (open)
 - [full-repository-cannot-forget](full-repository-cannot-forget.md): `--forget` could not free a full disk
 - [full-xfs-cannot-forget](full-xfs-cannot-forget.md): `--forget` and rollbacks failed on a full XFS disk
 - [fuse-view-holds-nothing](fuse-view-holds-nothing.md): A hold through a FUSE view held nothing
 - [get-follows-older-pointer](get-follows-older-pointer.md): `get` followed an older pointer than its copy came from
 - [gets-leave-borrowing-follower](gets-leave-borrowing-follower.md): Finished `get`s leave a follower that is borrowing from them
 - [gets-leave-restarting-holder](gets-leave-restarting-holder.md): With no roster, finished `get`s leave a member that is slow to start again
-- [gets-linger-after-borrowers](gets-linger-after-borrowers.md): A finished `get` can stay 30 s longer, after followers have copied a part (open)
+- [gets-linger-after-borrowers](gets-linger-after-borrowers.md): A finished `get` can stay 30 s longer, after followers have copied a part
 - [given-seal-opens-closed-file](given-seal-opens-closed-file.md): Under `--seal`, a file that had been closed since sealing arrived open
 - [google-publisher-needs-delete](google-publisher-needs-delete.md): A publisher on Google was told to check the wrong rights
 - [grant-fills-disk-and-lapses](grant-fills-disk-and-lapses.md): A recursive grant filled the disk, and half of it was lost
@@ -895,7 +895,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [hung-prepare-blocks-the-fix](hung-prepare-blocks-the-fix.md): A hung --prepare held up every later release
 - [hung-vault-passes-for-current](hung-vault-passes-for-current.md): Agents behind a hung mount passed for current
 - [idle-agent-misses-closed-file](idle-agent-misses-closed-file.md): Under `--seal`, an idle agent does not learn that a file has been closed at the vault (open)
-- [idle-check-buys-pointer](idle-check-buys-pointer.md): An idle agent pays a chunk for each check of an unchanged pointer (open)
+- [idle-check-buys-pointer](idle-check-buys-pointer.md): An idle agent pays a chunk for each check of an unchanged pointer
 - [idle-dataset-keeps-its-room](idle-dataset-keeps-its-room.md): A dataset whose vault was away at the start gave up no version
 - [kept-versions-fill-memory](kept-versions-fill-memory.md): An agent's memory grew with each version that it kept
 - [kill-leaves-belied-facts](kill-leaves-belied-facts.md): A later job took back damage that a hash had mended
@@ -924,8 +924,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [odd-link-publishes-outside-files](odd-link-publishes-outside-files.md): `publish` followed a link that it could not record
 - [old-receipt-deletes-local-file](old-receipt-deletes-local-file.md): After a roll-out was given up, a local file was deleted without a word
 - [old-versions-starve-other-dataset](old-versions-starve-other-dataset.md): One dataset's old versions starved another of room
-- [one-follower-shuts-out-all](one-follower-shuts-out-all.md): One hostile follower can keep every place for followers (open)
-- [one-follower-takes-all-loans](one-follower-takes-all-loans.md): One hostile follower can hold every loan (open)
+- [one-follower-shuts-out-all](one-follower-shuts-out-all.md): One hostile follower can keep every place for followers
+- [one-follower-takes-all-loans](one-follower-takes-all-loans.md): One hostile follower can hold every loan
 - [one-liar-cuts-settle-short](one-liar-cuts-settle-short.md): One lying member made honest agents skip `--settle`
 - [one-liar-defeats-tolerate](one-liar-defeats-tolerate.md): One liar defeated `--tolerate`
 - [one-liar-names-fleets-release](one-liar-names-fleets-release.md): One liar named the fleet's release
@@ -991,9 +991,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [reuse-misses-equal-shards](reuse-misses-equal-shards.md): `--reuse` took nothing of five or more moved files of one size
 - [reused-bytes-omit-found-files](reused-bytes-omit-found-files.md): After a change of piece size, `reused_bytes` left out files that were reused
 - [roll-forward-deletes-local-file](roll-forward-deletes-local-file.md): A rollback and a return deleted the only copy of a local file
-- [rollback-rebuys-file-list](rollback-rebuys-file-list.md): On a rollback every node buys the list of files again (open)
+- [rollback-rebuys-file-list](rollback-rebuys-file-list.md): On a rollback every node buys the list of files again
 - [rollback-reruns-hook-under-job](rollback-reruns-hook-under-job.md): A rollback ran the hook again under a job
-- [rollout-bills-wiped-member](rollout-bills-wiped-member.md): During a roll-out, a member with an empty disk buys its share of a release that its peers keep (open)
+- [rollout-bills-wiped-member](rollout-bills-wiped-member.md): During a roll-out, a member with an empty disk buys its share of a release that its peers keep
 - [rollout-neglects-version-in-use](rollout-neglects-version-in-use.md): Nobody checked the version in use during a roll-out
 - [rollout-undoes-recursive-grant](rollout-undoes-recursive-grant.md): Under a default ACL, a recursive grant was lost at a switch
 - [room-jam-never-clears](room-jam-never-clears.md): A jam between one agent's datasets never cleared
@@ -1019,13 +1019,13 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [starred-exclude-keeps-subfolders](starred-exclude-keeps-subfolders.md): The manual did not say that `--exclude 'private/*'` keeps that folder's subfolders
 - [stopped-fleet-loses-goodbyes](stopped-fleet-loses-goodbyes.md): A fleet that was stopped together lost its goodbyes
 - [stopped-forget-refuses-rerun](stopped-forget-refuses-rerun.md): A stopped `--forget` of an unfinished release could not be run again
-- [stopped-node-rebuys-file-list](stopped-node-rebuys-file-list.md): A node that is stopped while it reads the list of files keeps none of it (open)
+- [stopped-node-rebuys-file-list](stopped-node-rebuys-file-list.md): A node that is stopped while it reads the list of files keeps none of it
 - [stray-write-rebuys-kept-piece](stray-write-rebuys-kept-piece.md): After a stray write to `current`, the next release bought a piece that an older version had intact
 - [stuck-prepare-fires-no-alert](stuck-prepare-fires-no-alert.md): A stuck `--prepare` fired no alert
 - [switch-overwrites-prepared-file](switch-overwrites-prepared-file.md): The switch replaced a file that `--prepare` had made
 - [taken-room-rebuys-small-files](taken-room-rebuys-small-files.md): Each try on a full disk can pay for a few small files again (open)
 - [tar-restore-keeps-stale-local-file](tar-restore-keeps-stale-local-file.md): After a restore from tar, the switch took local files back to their old bytes
-- [thirty-datasets-pass-memory](thirty-datasets-pass-memory.md): An agent with thirty datasets of 12,000 files passes 256 MiB (open)
+- [thirty-datasets-pass-memory](thirty-datasets-pass-memory.md): An agent with thirty datasets of 12,000 files passes 256 MiB
 - [tolerance-covers-a-mirror](tolerance-covers-a-mirror.md): `--tolerate` covered the only agent of a mirror
 - [tolerated-node-fails-wait](tolerated-node-fails-wait.md): A tolerated node failed the wait
 - [touched-shard-voids-reuse](touched-shard-voids-reuse.md): Under a seal, one touched file stopped `--reuse` from lending any file of its size
@@ -1045,3 +1045,34 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [wait-misses-hidden-mirror](wait-misses-hidden-mirror.md): The wait missed a mirror behind the same URL
 - [wait-skips-failed-agents](wait-skips-failed-agents.md): A wait did not ask failed agents to check the vault
 - [wait-times-out-on-datasets](wait-times-out-on-datasets.md): The wait timed out on many datasets
+- [bare-304-rebuys-pointer](bare-304-rebuys-pointer.md): Where a 304 had no ETag, each check read the pointer
+- [burst-of-releases-passes-memory](burst-of-releases-passes-memory.md): A burst of releases took agents past 256 MiB
+- [busy-join-delays-list](busy-join-delays-list.md): With no roster, a first night's jobs begin late
+- [busy-join-never-asked-again](busy-join-never-asked-again.md): A busy node was never asked for the list again
+- [capped-get-blames-the-vault](capped-get-blames-the-vault.md): A get whose cap is below the list says that the dataset has changed
+- [capped-get-rereads-checksums](capped-get-rereads-checksums.md): A get with no job yet reads its checksums past the cap (open)
+- [checksums-list-is-uncounted](checksums-list-is-uncounted.md): A list of checksums in the vault is outside the count of reads
+- [crew-counts-on-members-that-do-not-read](crew-counts-on-members-that-do-not-read.md): A crew counts on members that do not read
+- [dead-join-idles-fleet](dead-join-idles-fleet.md): While the addresses of --join are dead, agents idle before each release
+- [equal-pointers-hide-a-move](equal-pointers-hide-a-move.md): Two moves in a row could have the same length
+- [full-disk-rebuys-file-list](full-disk-rebuys-file-list.md): On a full disk every try buys the whole list again
+- [gateway-hides-pointer-move](gateway-hides-pointer-move.md): Behind an S3 gateway, a move of the pointer could be missed for good
+- [idle-fleet-forgets-whom-to-tell](idle-fleet-forgets-whom-to-tell.md): A fleet with no roster passes news only through the nodes of `--join`, after an idle hour
+- [join-node-without-dataset-delays-list](join-node-without-dataset-delays-list.md): A node of --join that syncs another dataset delays each release
+- [killed-list-read-is-uncounted](killed-list-read-is-uncounted.md): A kill leaves the read of a list uncounted (open)
+- [large-sync-holds-small-datasets](large-sync-holds-small-datasets.md): One large sync holds up small datasets
+- [list-with-junk-is-accepted](list-with-junk-is-accepted.md): A list with junk after it is accepted from a peer
+- [many-files-pass-memory](many-files-pass-memory.md): Many files take more than 256 MiB (open)
+- [marks-lost-for-good](marks-lost-for-good.md): One refusal by the kernel cost a process its marks for good
+- [mid-sync-chmod-stays-open](mid-sync-chmod-stays-open.md): A file that the vault closed during the download arrived open
+- [moved-out-files-join-next-version](moved-out-files-join-next-version.md): Files that a user had moved out of a version became the next version's own
+- [nat-gets-stranded-by-list](nat-gets-stranded-by-list.md): Gets behind NAT were stranded while they waited for the list
+- [quorums-stay-short](quorums-stay-short.md): Among forgers, the last pieces took a third of the time
+- [regional-copy-idles-later-nights](regional-copy-idles-later-nights.md): Under `--regional-copy`, regions wait a patience for the seal's table
+- [resumed-list-panics-on-full-disk](resumed-list-panics-on-full-disk.md): A resumed list panicked on a full disk
+- [rollback-invents-open-overrides](rollback-invents-open-overrides.md): A rollback wrote overrides that nobody had asked for
+- [slow-loans-override-overdraft](slow-loans-override-overdraft.md): Slow loans held back a member with an overdraft
+- [small-crew-never-forms](small-crew-never-forms.md): The crew of a small change never forms
+- [stalled-buyer-idles-fleet](stalled-buyer-idles-fleet.md): One slow buyer of the list keeps the fleet from beginning
+- [stopped-receiver-never-gets-list](stopped-receiver-never-gets-list.md): A node that is stopped while a peer sends it the list keeps none of it
+- [unseated-paused-get-is-stranded](unseated-paused-get-is-stranded.md): On a small change, a paused `get` with no slot is left behind
