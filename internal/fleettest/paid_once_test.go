@@ -422,6 +422,12 @@ func (s *sequence) play() {
 
 func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
 	t.Parallel()
+	for _, seed := range []int{110, 131, 145, 183} { // few others have a saved chunk that only a quorum's votes prove
+		t.Run(fmt.Sprint(seed, " with votes"), func(t *testing.T) {
+			testsize.Sample(t, 3)
+			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
+		})
+	}
 	for seed := *firstSequence; seed < *firstSequence+*sequences; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			testsize.Sample(t, 3)

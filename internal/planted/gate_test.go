@@ -9,7 +9,7 @@ var pastTheGate = []mutant{
 	{"the scrub vouches for a file that it has not read", "readback/roll.go", "!sameFiles && c.record != nil", "!sameFiles && false",
 		"readback.TestALaterNightReadsOnlyWhatNoYoungCheckCovers", "needed that"},
 	{"a read-ahead gives a part of other bytes", "readback/ahead.go", "digest.PartOf(int64(len(data)), 0, data)", "digest.PartOf(0, 0, nil)",
-		"fleettest/nightly.TestEveryWayIntoACopyGivesTheVaultsBytes/^crash_read_ahead,fresh=0,0", "reports the digest"},
+		"readback.TestAReadAheadKeepsThePartOfTheBytesThatItRead", "the part of other bytes"},
 	{"an agent's read-ahead outlasts a write", "readback/ahead.go", "if mark != 0 {", "if true {",
 		"fleettest/nightly.TestAWriteAfterTheReadAheadIsRepairedBeforeTheSwitch", "p0 shows"},
 	{"a delta needs no proof", "recipe/exchange/exchange.go", "form == delta && !stays && !bytes.Equal(", "false && !bytes.Equal(",

@@ -240,3 +240,13 @@ func TestAMixedOrderHasEachUnitOnce(t *testing.T) {
 		}
 	}
 }
+
+// The crash rule's roots give no part of the digest, so the read-ahead must compute one from the bytes that it read.
+func TestAReadAheadKeepsThePartOfTheBytesThatItRead(t *testing.T) {
+	a := &ahead{hash: func([]byte) (dataset.Hash, digest.Part) { return dataset.Hash{1}, nil }}
+	data := []byte("a small file")
+	want := digest.PartOf(int64(len(data)), 0, data)
+	if part := a.appendEntry(nil, 0, data)[8:][:len(want)]; !slices.Equal(part, []byte(want)) {
+		t.Errorf("it has the part of other bytes: %x", part)
+	}
+}
