@@ -26,6 +26,9 @@ func (s Space) Fits(room Space) bool { return s.Bytes <= room.Bytes && s.Inodes 
 // unlimited is more than any disk has, and can still be added to.
 const unlimited = math.MaxInt64 / 4
 
+// LargestSize bounds the size that FreeSpace gives for a disk. Only tests change it, so that a large disk that is nearly full looks roomy.
+var LargestSize = Space{unlimited, unlimited}
+
 // FreeSpace returns the free room and the size of the disk that a path is on. A part that the disk does not count is
 // unlimited, as are the inodes of a disk that makes them on demand. A quota does not show here.
 func FreeSpace(path string) (free, size Space) {
@@ -35,10 +38,10 @@ func FreeSpace(path string) (free, size Space) {
 		return free, size
 	}
 	if block := uint64(volume.Bsize); volume.Blocks > 0 && block > 0 && volume.Blocks < unlimited/block {
-		free.Bytes, size.Bytes = int64(volume.Bavail*block), int64(volume.Blocks*block)
+		free.Bytes, size.Bytes = int64(volume.Bavail*block), min(int64(volume.Blocks*block), LargestSize.Bytes)
 	}
 	if volume.Files > 0 && volume.Files < unlimited {
-		free.Inodes, size.Inodes = int64(volume.Ffree), int64(volume.Files)
+		free.Inodes, size.Inodes = int64(volume.Ffree), min(int64(volume.Files), LargestSize.Inodes)
 	}
 	return free, size
 }

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"mete/internal/disk"
 	"mete/internal/source/sourcetest"
 	"mete/internal/testsize"
 )
@@ -14,6 +15,8 @@ import (
 func Main(m *testing.M) {
 	sourcetest.ShutOutClouds()
 	os.Setenv("AWS_ENDPOINT_URL", "http://"+VaultHost)
+	// An agent builds no twin on a disk that is nearly full, and what a test shows must not depend on that.
+	disk.LargestSize = disk.Space{Bytes: 4 << 30, Inodes: 100_000}
 	if !testsize.Race {
 		debug.SetGCPercent(400) // the heap is small, and collecting it took an eighth of the time
 	}

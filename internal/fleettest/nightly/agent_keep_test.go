@@ -42,10 +42,6 @@ func TestAHeldVersionIsPrunedOnlyOnceItIsLetGo(t *testing.T) {
 
 func TestAVersionIsKeptForItsAgeFromWhenCurrentLeftIt(t *testing.T) {
 	runKeeper(t, []string{"--keep", "2,20m", "--every", "10s"}, func(k keeper) {
-		var disk syscall.Statfs_t
-		if k.Must(syscall.Statfs(k.Dir, &disk)); disk.Bavail < disk.Blocks/8 {
-			k.Skip("ages keep nothing on a disk this full")
-		}
 		time.Sleep(30 * time.Minute)
 		k.release("B")
 		time.Sleep(10 * time.Minute)

@@ -14,7 +14,6 @@ import (
 // A tree of this size has a twin of hard links, a base of facts, and versions that are deleted after the switch.
 func TestNightsOfManySmallFilesCostWhatChanged(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
-		skipIfFull(f)
 		const files = 1100
 		name := func(n int) string { return fmt.Sprintf("d%02d/f%04d", n/50, n) }
 		for n := range files {
@@ -98,7 +97,6 @@ func TestNightsOfManySmallFilesCostWhatChanged(t *testing.T) {
 // The twin still has links to files that a user has moved out of the version, but those are the user's now.
 func TestANewVersionSharesNoFileThatAUserHasMovedAway(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
-		skipIfFull(f)
 		r, p := releaser{f, []string{"--release", "current", "--hard-links", "--every", "2s"}}, f.Peers[0]
 		publish := func(name string) {
 			f.WriteFile("src/db", []byte(name))

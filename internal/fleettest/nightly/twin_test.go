@@ -119,7 +119,6 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 			Run(t, 3, func(f *Fleet) {
 				n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 0)), sealed: seed%2 == 0, sums: map[string]string{},
 					flags: []string{"--every", "1h", "--settle", "0s", "--keep", "3", fmt.Sprint("--hard-links=", seed%4 >= 2)}}
-				skipIfFull(f)
 				if seed%3 != 1 {
 					n.flags = append(n.flags, "--fresh", "24h")
 				}
@@ -150,7 +149,6 @@ func TestANightPatchesTheTwinAndNoKeptVersion(t *testing.T) {
 
 func TestAnAgentKeepsOneTwinAndThatOfTheVersionInUse(t *testing.T) {
 	runKeeper(t, []string{"--keep", "3", "--hard-links=false"}, func(k keeper) {
-		skipIfFull(k.Fleet)
 		awaitTwin := func(want string) {
 			k.Helper()
 			var have []string
@@ -180,17 +178,9 @@ func TestAnAgentKeepsOneTwinAndThatOfTheVersionInUse(t *testing.T) {
 	})
 }
 
-func skipIfFull(f *Fleet) {
-	var disk syscall.Statfs_t
-	if f.Must(syscall.Statfs(f.Dir, &disk)); disk.Bavail < disk.Blocks/7 {
-		f.Skip("no twin is built on a disk this full")
-	}
-}
-
 // The crash rule's hash is not cryptographic, so a publisher's two versions of a piece can have one root.
 func TestAChangeThatKeepsItsPiecesRootReachesEveryPeer(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		skipIfFull(f)
 		n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(1, 1)), sums: map[string]string{}, flags: []string{"--every", "1h", "--settle", "0s", "--hard-links=false"}}
 		n.large = n.random(500_000)
 		copy(n.large, "\xb8\xfe\x6c\x39\x10") // these words equal XXH3's key, so their neighbours are only added up
@@ -207,7 +197,6 @@ func TestAChangeThatKeepsItsPiecesRootReachesEveryPeer(t *testing.T) {
 func TestASmallFileThatHasRottedInTheTwinIsTakenFromTheVersionInUse(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		n := &twinNights{Fleet: f, rng: rand.New(rand.NewPCG(1, 0)), sums: map[string]string{}, flags: []string{"--every", "1h", "--settle", "0s", "--hard-links=false"}}
-		skipIfFull(f)
 		n.large = n.random(4<<20 + 100_000)
 		for i := range 120 {
 			f.Vault.Put(fmt.Sprintf("small/%03d", i), n.random(100))
