@@ -7,7 +7,7 @@ The protocol's name may change only once between two releases. So before `mete/1
 | Where | Change |
 |---|---|
 | `Hello` | It names `mete/11`. |
-| `Claims`, `Answer` | A claim and a holding have the flag `Digested`, in a spare value of an old byte. A claim's flag is signed. |
+| `Claims`, `Answer` | A claim and a holding can have the tag `Digested`: a spare value of an old byte, and then 8 bytes of a digest. A claim's tag is signed. |
 | `Volunteers` | New. It names the members that have offered to read a small job. |
 | `Recipe` | A delta of a piece with a weak root ends with a cryptographic proof. Deltas of blocks travel only under a seal. |
 | `mete-section` | New. A seal's list of files and its history travel between nodes, before the job. |
@@ -21,11 +21,12 @@ The protocol's name may change only once between two releases. So before `mete/1
 | `mete-status-fresh` | The answer has the check's number. |
 | `mete-nudge` | The first message has the first four tags. |
 
-`FuzzDecode` in `wire` has a seed for each frame, with both forms of the new flag. `FuzzReadRoll` and `FuzzReceive` cover rolls and notifications. Loans, introductions and goodbyes have no fuzzer.
+`FuzzDecode` in `wire` has a seed for each frame, with and without the new tag. `FuzzReadRoll` and `FuzzReceive` cover rolls and notifications. Loans, introductions and goodbyes have no fuzzer.
 
 ## Mended for this protocol
 
-Only [gets-linger-after-borrowers](bugs/gets-linger-after-borrowers.md) needed a message. [rollout-bills-wiped-member](bugs/rollout-bills-wiped-member.md),
+[gets-linger-after-borrowers](bugs/gets-linger-after-borrowers.md) needed a message. [full-follower-awaits-gone-members](bugs/full-follower-awaits-gone-members.md) turned a flag into the tag, which costs 8 bytes a claim for files with such a digest, and nothing for others.
+[rollout-bills-wiped-member](bugs/rollout-bills-wiped-member.md),
 [one-follower-takes-all-loans](bugs/one-follower-takes-all-loans.md) and [one-follower-shuts-out-all](bugs/one-follower-shuts-out-all.md) needed none; see [the choices](places-by-lot.md).
 
 ## Open bugs whose mend would change the wire
@@ -34,7 +35,6 @@ These were judged from their journal entries and tests, and no mend was tried. E
 
 | Bug | What it would need |
 |---|---|
-| full-follower-awaits-gone-members | The digest itself in the claims, with a count of votes, and a mark that tells "read, and saw none" from hearsay. Staying longer needs no message, but only narrows the case. |
 | new-roster-strands-last-followers | A done message that endorses the data and not the job. |
 | purged-cache-still-fails-fleet, early-checksums-stick | The number of the try in what is signed, and agreement on it. |
 | mirrors-mtimes-split-fleet | A claim that names its mirror, so that it can vote and yet convict nobody. |

@@ -70,10 +70,13 @@ func (n *Notary) Digest(c *wire.Claims) dataset.Hash {
 	body := binary.BigEndian.AppendUint32(make([]byte, 0, 4+36*len(c.Claims)), uint32(c.Seq))
 	for _, claim := range c.Claims {
 		piece := uint32(claim.Piece)
-		if claim.Digested {
+		if claim.Digested.Some() {
 			piece |= 1 << 31 // which no piece's number has
 		}
 		body = append(binary.BigEndian.AppendUint32(body, piece), claim.Root[:]...)
+		if claim.Digested.Some() {
+			body = append(body, claim.Digested[:]...)
+		}
 	}
 	return n.digest('c', c.Signer, body)
 }

@@ -117,7 +117,7 @@ func (n *Node) start(effect step.Effect) {
 	case step.Complete:
 		n.completed()
 	case step.DigestRumoured:
-		n.hearRumour(e.Piece)
+		n.hearRumour(e)
 	case step.Flush:
 		n.workers.Go(n.flush)
 	case step.FleetDone:

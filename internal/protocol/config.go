@@ -51,8 +51,8 @@ type Config struct {
 	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 	// Retired, if not nil, reports whether a member's key has left the roster, so that Verify refuses it until the copy is complete.
 	Retired func(peer int) bool
-	// Digested, if not nil, reports whether the vault may send a digest with reads of a piece's file; see step.DigestRumoured.
-	Digested func(piece int) bool
+	// Digested, if not nil, names the digest that the vault may send with reads of a piece's file; see step.DigestRumoured.
+	Digested func(piece int) wire.DigestTag
 	// Slice stands in for verify.SliceOf, if not 0, so that tests can have walks over a small job take many steps.
 	Slice int64
 	// Sizes, if not zero, says from what sizes zones and racks count. Small ones lay out a small fleet as a large one is.

@@ -60,17 +60,23 @@ func (c *coder) flag(v *bool) {
 	}
 }
 
-// flags codes two flags in one byte. If the second is false, that is the form of the first alone, which stored claims may have.
-func (c *coder) flags(first, second *bool) {
+// flagAndTag codes a flag, and a tag unless that is zero. With no tag that is the form of the flag alone, which stored claims may have.
+func (c *coder) flagAndTag(flag *bool, tag *DigestTag) {
 	n := 0
-	if *first {
+	if *flag {
 		n |= 1
 	}
-	if *second {
+	if tag.Some() {
 		n |= 2
 	}
 	if number(c, &n, 3); c.reading {
-		*first, *second = n&1 != 0, n&2 != 0
+		*flag = n&1 != 0
+	}
+	if n&2 == 0 {
+		return
+	}
+	if c.fixed(tag[:]); !tag.Some() {
+		c.fail()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // examples has every kind of message.
 func examples() []Message {
 	hash := dataset.Hash{1, 2, 3}
-	claims := Claims{Signer: 300, Seq: 9, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 2, Root: hash, Digested: true}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
+	claims := Claims{Signer: 300, Seq: 9, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 2, Root: hash, Digested: DigestTag{9}}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
 	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
 	return []Message{
 		&Hello{Job: hash, Terms: Terms{"rule": "seal", "seed": "a b&c=\n"}}, &Hello{Foreign: "mete/9 job=0"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
@@ -34,7 +34,7 @@ func examples() []Message {
 		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")},
 		&Done{Job: hash, Finished: true, Farewells: []Farewell{{Peer: 700, Contents: hash, Signature: Signature{1}}}}, &Done{Release: true, Missed: []int{1}, Excused: []int{2, 3}, Successor: true},
 		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
-		&Answer{Holdings: []Holding{{7, hash, true, false}, {2, hash, false, true}}, Misfits: []int{4}},
+		&Answer{Holdings: []Holding{{7, hash, true, DigestTag{}}, {2, hash, false, Disputed}}, Misfits: []int{4}},
 	}
 }
 
@@ -92,7 +92,7 @@ func TestTheLongestOfEachMessageFitsAFrame(t *testing.T) {
 		&Evidence{Offence: Forgery, Claims: []Claims{claims, claims}, Proof: hashes[:maxProof]},
 		&Opening{Piece: far, Leaves: hashes, Claims: []Claims{claims}}, &Roots{Roots: hashes, Proof: hashes[:30]},
 		&Compare{Versions: slices.Repeat([]Version{{Piece: far}}, MaxVersions)},
-		&Answer{Holdings: slices.Repeat([]Holding{{Piece: far}}, MaxHoldings), Misfits: []int{far}})
+		&Answer{Holdings: slices.Repeat([]Holding{{Piece: far, Digested: Disputed}}, MaxHoldings), Misfits: []int{far}})
 	fits(MaxPoll(1), want, &Done{Farewells: slices.Repeat([]Farewell{{Peer: maxPeers}}, MaxFarewells),
 		Missed: slices.Repeat([]int{maxPeers}, MaxFarewells), Excused: slices.Repeat([]int{maxPeers}, MaxFarewells)})
 	fits(MaxPoll(far), &Poll{Start: far, Most: MaxHoldings - 1, Missing: bitset.New(far), Unsure: bitset.New(far)})

@@ -1,20 +1,31 @@
 package verify
 
-import "mete/internal/protocol/step"
+import (
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
 
 // A vault may send a file's digest only with its reads, so that only the file's readers see it. A piece settles on the word
-// of at least one honest member. So each claim and vouch says whether its author has seen such a digest, or has heard of one.
+// of at least one honest member. So each claim and vouch names the digest that its author has seen, or has heard of.
 // The core only carries that news. Package node asks the vault whether it is true.
 
 // ShareDigested comes before Recover. It has this peer's claims and vouches say what digested says of their pieces. That may be nil.
-func (s *State) ShareDigested(digested func(piece int) bool) { s.digested = digested }
+func (s *State) ShareDigested(digested func(piece int) wire.DigestTag) { s.digested = digested }
 
-func (v *View) saysDigested(i int) bool { return v.digested != nil && v.digested(i) }
+func (v *View) saysDigested(i int) wire.DigestTag {
+	if v.digested == nil {
+		return wire.DigestTag{}
+	}
+	return v.digested(i)
+}
 
 // hearOfDigest comes before a claim or a vouch is reviewed. Once a piece is sure, an honest member has had its say.
-func (s *State) hearOfDigest(i int, said bool) {
-	if said && s.digested != nil && !s.sure.Has(i) && !s.digested(i) {
-		s.out.Emit(step.DigestRumoured{Piece: i})
+func (s *State) hearOfDigest(i int, said wire.DigestTag) {
+	if !said.Some() || s.digested == nil || s.sure.Has(i) {
+		return
+	}
+	if known := s.digested(i); known.With(said) != known {
+		s.out.Emit(step.DigestRumoured{Piece: i, Tag: said})
 	}
 }
 

@@ -12,29 +12,34 @@ import (
 )
 
 func TestNewsOfADigestComesWithTheVotesAndCannotBeLeftOut(t *testing.T) {
-	const claimed, vouched = 0, 1
+	const claimed, vouched, plain, last = 0, 1, 2, 3
+	tag, other := wire.DigestTag{1}, wire.DigestTag{2}
 	p := NewStage(Config(job.Quorum, 7, 2, 8)).NewPeer(0)
 	p.Start()
-	known := false
-	p.State.ShareDigested(func(int) bool { return known })
+	var known wire.DigestTag
+	p.State.ShareDigested(func(int) wire.DigestTag { return known })
 
-	batch := p.Notary(1).SignClaims(0, []wire.Claim{{Piece: claimed, Root: p.Root(claimed, True), Digested: true}})
-	stripped := *batch
-	stripped.Claims = []wire.Claim{{Piece: claimed, Root: p.Root(claimed, True)}}
-	var rumoured []int
+	batch := p.Notary(1).SignClaims(0, []wire.Claim{{Piece: claimed, Root: p.Root(claimed, True), Digested: tag},
+		{Piece: plain, Root: p.Root(plain, True)}, {Piece: last, Root: p.Root(last, True), Digested: other}})
+	var rumoured []step.DigestRumoured
 	p.Watch = func(e step.Effect) {
 		if e, ok := e.(step.DigestRumoured); ok {
-			rumoured = append(rumoured, e.Piece)
+			rumoured = append(rumoured, e)
 		}
 	}
 	p.Do(func() {
-		if p.State.Note(2, &stripped) {
-			t.Error("a relay can leave the news out of a claim")
+		for _, instead := range []wire.DigestTag{{}, other} {
+			altered := *batch
+			altered.Claims = slices.Clone(batch.Claims)
+			if altered.Claims[0].Digested = instead; p.State.Note(2, &altered) {
+				t.Errorf("a relay can change a claim's tag to %x", instead)
+			}
 		}
 		p.State.Note(2, batch)
-		p.State.Vouch(1, wire.Holding{Piece: vouched, Root: p.Root(vouched, True), Sure: true, Digested: true})
+		known = other // which must not hide the next
+		p.State.Vouch(1, wire.Holding{Piece: vouched, Root: p.Root(vouched, True), Sure: true, Digested: tag})
 	})
-	if !slices.Equal(rumoured, []int{claimed, vouched}) {
+	if !slices.Equal(rumoured, []step.DigestRumoured{{Piece: claimed, Tag: tag}, {Piece: last, Tag: other}, {Piece: vouched, Tag: tag}}) {
 		t.Errorf("the node hears of the pieces %v", rumoured)
 	}
 
@@ -43,7 +48,7 @@ func TestNewsOfADigestComesWithTheVotesAndCannotBeLeftOut(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(ledger.Expanded(relayed.(*wire.Claims)), batch) {
 		t.Errorf("the claim is not passed on as it was signed (%v)", err)
 	}
-	if known = true; !p.State.Holding(vouched).Digested {
+	if p.State.Holding(vouched).Digested != known {
 		t.Error("the node's own vouch lacks the news")
 	}
 }
