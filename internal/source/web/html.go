@@ -40,6 +40,7 @@ type page struct {
 type link struct {
 	href, text string
 	shown      time.Time // the first time that follows it, as if in UTC
+	after      string    // the text that begins with that time
 }
 
 // timeIn returns the time with which a text begins, if that is written as in the indexes of nginx, Apache or lighttpd.
@@ -62,7 +63,7 @@ func scanPage(body []byte) page {
 		if t.Type == html.TextToken && text != nil {
 			*text = t.Data
 		} else if last := len(p.links) - 1; t.Type == html.TextToken && last >= 0 && p.links[last].shown.IsZero() {
-			p.links[last].shown = timeIn(t.Data)
+			p.links[last].shown, p.links[last].after = timeIn(t.Data), t.Data
 		}
 		switch text = nil; t.Type {
 		case html.EndTagToken:
@@ -92,7 +93,7 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 	case !p.ended:
 		return nil, errors.New("its index does not end with </html>, so it may have been cut off")
 	}
-	found := map[string]entry{}
+	found, ofNginx := map[string]entry{}, bytes.Contains(body, []byte(nginxIndexStart))
 	for _, l := range p.links {
 		name, err := l.nameIn(folder)
 		if err != nil {
@@ -100,7 +101,9 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 		} else if name != "" {
 			e := bareEntry(name)
 			if e.Type == "file" { // this can only show that a mirror or a cache lags
-				e.ModTime = dataset.ModTimeOf(l.shown)
+				if e.ModTime = dataset.ModTimeOf(l.shown); ofNginx {
+					e.sizeText = nginxSizeText(l.after)
+				}
 			}
 			found[name] = e
 		}

@@ -39,10 +39,12 @@ type entry struct {
 
 	isTop bool // it stands for the tree's top folder, and has only a Mode
 	bare  bool // the listing gave only Name and Type, so a file takes a HEAD
+	// sizeText is the size as nginx's HTML index writes it, and is empty in any other listing.
+	sizeText string
 }
 
 func (e *entry) fields(c *spool.Coder) {
-	c.Text(&e.Name, &e.Type, &e.Modified, &e.ETag, &e.SHA256, &e.Mode, &e.Target)
+	c.Text(&e.Name, &e.Type, &e.Modified, &e.ETag, &e.SHA256, &e.Mode, &e.Target, &e.sizeText)
 	c.Int(&e.Size)
 	c.Int(&e.ModTime)
 	c.Flags(&e.isTop, &e.bare, &e.Live, &e.Dated)

@@ -17,12 +17,13 @@ import (
 type lagFindings struct {
 	lagging, undated []string // as in backend.Listing
 	// inHTML has, by the host of their index, the files that are served beside an HTML index that shows their times.
-	inHTML map[string][]shownTime
+	// inNginx has those whose index is nginx's own.
+	inHTML, inNginx map[string][]shownTime
 }
 
 // add compares a file's entry in the index at folder with the answer to a HEAD. served.ModTime is 0 if that answer had no time.
 func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored bool) {
-	bare := listed.Version == bareVersion
+	bare := isBare(listed)
 	dated := listed.ModTime != 0 && served.ModTime != 0
 	exact := dated && hasExactTime(listed)
 	switch {
@@ -34,14 +35,15 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 			l.lagging = append(l.lagging, listed.Name)
 		}
 	case dated && bare:
-		shown := listed.ModTime / int64(time.Minute)
-		f := shownTime{listed.Name, shown, shown - served.ModTime/int64(time.Minute)}
-		if _, byNginx := nginxTime(served); byNginx && !f.isOffset() { // nginx lists and serves the same mtime
+		if l.inHTML == nil {
+			l.inHTML, l.inNginx = map[string][]shownTime{}, map[string][]shownTime{}
+		}
+		f := timeShown(listed, served)
+		if _, byNginx := nginxTime(served); byNginx && (!f.isOffset() || showsOtherSize(listed, served)) { // nginx lists and serves the same mtime
 			l.lagging = append(l.lagging, f.name)
+		} else if inNginxIndex(listed, served) {
+			l.inNginx[folder.Host] = append(l.inNginx[folder.Host], f)
 		} else if served.Size > 0 {
-			if l.inHTML == nil {
-				l.inHTML = map[string][]shownTime{}
-			}
 			l.inHTML[folder.Host] = append(l.inHTML[folder.Host], f)
 		}
 	}
@@ -49,7 +51,7 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 
 // hasExactTime reports whether an entry gives its file's time to the second. HTML gives no size, and minutes in no known zone.
 func hasExactTime(listed dataset.File) bool {
-	return listed.ModTime != 0 && (listed.Version != bareVersion || listed.Size > 0 || listed.ModTime%int64(time.Minute) != 0)
+	return listed.ModTime != 0 && (!isBare(listed) || listed.Size > 0 || listed.ModTime%int64(time.Minute) != 0)
 }
 
 // bearsOut reports whether an entry shows that the answer to a HEAD is about the file as it is now.
@@ -63,6 +65,9 @@ func (l *lagFindings) allLagging() []string {
 	for _, files := range l.inHTML {
 		names = append(names, staleAmong(files)...)
 	}
+	for _, files := range l.inNginx {
+		names = append(names, outOfZone(files)...)
+	}
 	slices.Sort(names)
 	return names
 }
@@ -72,6 +77,11 @@ type shownTime struct {
 	name  string
 	shown int64 // in minutes, as if the index were in UTC
 	ahead int64 // of the served time, in minutes; for a file that is not stale, this is the index's offset from UTC
+}
+
+func timeShown(listed, served dataset.File) shownTime {
+	shown := listed.ModTime / int64(time.Minute)
+	return shownTime{listed.Name, shown, shown - served.ModTime/int64(time.Minute)}
 }
 
 const hour = 60 // minutes
