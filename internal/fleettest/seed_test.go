@@ -2,9 +2,11 @@ package fleettest
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,7 +66,58 @@ func TestANewSeedAloneLeavesACopyWhereItIs(t *testing.T) {
 	})
 }
 
+// drawByVault returns smallQuorums with a seed that the vault has dated.
+func drawByVault(f *Fleet) []string {
+	draw := f.Mete("fleet", "seed", f.Vault.URL("operator"))
+	draw.AwaitExit(0)
+	flags := smallQuorums(time.Now())
+	flags[len(flags)-1] = strings.TrimSpace(draw.Output())
+	return flags
+}
+
+// To the peers, a vault whose clock is slow looks just as their own fast clocks would.
 func TestAFastClockHoldsUpNoNightWithANewSeed(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"the vault's": pastSeedLife, "the peers'": -pastSeedLife} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 5, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(1, "a"))
+				setVaultClock(f, ahead)
+				if f.Peers.Get(drawByVault(f)...); stalls(f.Peers[0]) {
+					f.Fatal("each peer takes the seed for old, and waits for the others' copies")
+				}
+				f.Peers.AwaitDone()
+			})
+		})
+	}
+}
+
+func TestASeedThatTheVaultHasDatedGrowsOld(t *testing.T) {
+	for name, later := range map[string]func(*Fleet){
+		"by the vault's clock": func(f *Fleet) { setVaultClock(f, 0) },
+		"behind a cache that repeats the Date": func(f *Fleet) {
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+				w.Header().Set("Date", time.Now().Add(-pastSeedLife).UTC().Format(http.TimeFormat))
+				w.Header().Set("Age", fmt.Sprint(int(pastSeedLife.Seconds())))
+				vault.ServeHTTP(w, r)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 5, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(1, "a"))
+				setVaultClock(f, -pastSeedLife)
+				flags := drawByVault(f)
+				later(f)
+				if f.Peers.Get(append(flags, "--trust-cache")...); !stalls(f.Peers[0]) {
+					f.Error("the seed is taken for fresh")
+				}
+			})
+		})
+	}
+}
+
+// The peers see just what they would if the seed were old and their own clocks slow.
+func TestAFastClockHoldsUpNoNightWithASeedThatTheVaultHasNotDated(t *testing.T) {
 	Run(t, 5, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(1, "a"))
 		setVaultClock(f, pastSeedLife)
@@ -73,7 +126,7 @@ func TestAFastClockHoldsUpNoNightWithANewSeed(t *testing.T) {
 		if stalls(f.Peers[0]) {
 			broken = errors.New("each peer takes the seed for old, and waits for the others' copies")
 		}
-		knownbug.Expect(f.T, "fast-clock-stalls-fleet", broken)
+		knownbug.Expect(f.T, "fast-clock-ages-local-seed", broken)
 	})
 }
 

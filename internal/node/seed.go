@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"mete/internal/job"
 	"mete/internal/state"
 )
 
@@ -45,8 +46,7 @@ func seedIsOld(cfg Config) (bool, error) {
 	return old, seedNote.Write(cfg.Out, []byte(strings.Join(append(lines, verdict(old)), "\n")))
 }
 
-// seedClock is the later of this peer's clock and the vault's. A slow clock would make an old seed look fresh.
-func seedClock(cfg Config) time.Time { return time.Now().Add(max(cfg.VaultAhead, 0)) }
+func seedClock(cfg Config) time.Time { return job.SeedClock(cfg.Job.Seed, cfg.VaultAhead) }
 
 // seedHasAged reports whether the job needs a fresh seed, and its seed is old by now.
 func seedHasAged(cfg Config) bool {
@@ -65,7 +65,7 @@ func warnIfAged(cfg Config) {
 func (n *Node) warnOfOldSeed(saved int) {
 	if drawn, _ := n.job.Drawn(); saved < n.job.Layout.Pieces() {
 		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already; "+
-			"if the seed is new, a clock is wrong: set it and give every peer a new seed, as this one stays old; or raise --seed-life on every peer",
+			"if the seed is new, a clock is wrong: set it and give every peer a new seed, as this one stays old; 'mete fleet seed URL' draws one that needs no clock set; or raise --seed-life on every peer",
 			"drawn", drawn.UTC(), "now", time.Now().UTC().Truncate(time.Second), "vault_ahead", n.cfg.VaultAhead.Round(time.Second), "vouchers", n.job.Liars+1)
 	}
 }

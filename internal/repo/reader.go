@@ -258,7 +258,7 @@ func (e lostObject) Unwrap() []error {
 
 func (s *releaseSource) Traits() source.Traits {
 	t := s.Vault.Traits() // the modes of the repository's own folders say nothing about a release's
-	return source.Traits{Tree: true, Address: t.Address, Endpoint: t.Endpoint, Origin: t.Origin, Protected: t.Protected, ClockAhead: t.ClockAhead}
+	return source.Traits{Tree: true, Address: t.Address, Endpoint: t.Endpoint, Origin: t.Origin, Protected: t.Protected, ClockAhead: t.ClockAhead, PresentAhead: t.PresentAhead}
 }
 
 func (s *releaseSource) Ahead() time.Duration { return s.Vault.Ahead() }

@@ -1,18 +1,18 @@
-# A clock that is far ahead stalls a job that needs a seed (open)
+# A clock that is far ahead stalled a job that needs a seed
 
 **Showed.** The vault's clock was ahead by more than `--seed-life`. Each of five peers took a new seed for old, and waited for the others' copies. No copy was wrong.
 
 **Found by.** Reading the code, and a tester of the fixes.
 
-**Cause.** A peer judges a seed by the later of its own clock and the vault's.
+**Cause.** One clock dated the seed, and others judged it. A peer had to go by the later of its own and the vault's, since the earlier would admit an old seed, and with it [a forgery](known-readers-forge-copy.md).
 
-**Fix.** None. A peer cannot tell a fast vault from its own slow clock, or the reverse. To believe the earlier would admit an old seed, and with it [a forgery](known-readers-forge-copy.md).
-It warns with both clocks, and names the ways out.
+**Fix.** `mete fleet seed URL` dates the seed by the vault's `Date`, and ends the line with `-vault`. Peers judge such a seed by the vault's clock alone, so its error cancels out, and their own clocks do not count.
+A cache repeats the `Date` of an answer that it has kept, which would make an old seed look fresh. So the answer's `Age` is added.
 
-**Tried.** To call a seed fresh if either clock does. That passes the test below, and fails `TestASlowClockDoesNotMakeASeedFresh`. No rule can pass both, since they are one night:
-the seed is new by the peers' clocks, and old by the vault's. In one the vault is right and the liars have had that time, in the other it is not, and no peer sees a difference.
-Other peers' clocks do not help, as a fleet may share one wrong time server. What is safe in both is to read for ℓ+1 votes, and that [multiplies the bill](known-readers-forge-copy.md) whenever a seed is forgotten.
+**Cost.** One `HEAD`. Such a seed rests on the vault's clock not being set back, and on the clocks of its mirrors agreeing with it.
 
-**Not built.** Having `mete fleet seed` date its line by the vault, which it does not contact.
+**Left; no fix is possible** (`fast-clock-ages-local-seed`). A seed that is drawn with no URL is judged as before. So is that of `mete stage`, whose machine need not reach the vault.
+To call it fresh if either clock does fails `TestASlowClockDoesNotMakeASeedFresh`. The two cases are one night: the seed is new by the peers' clocks, and old by the vault's.
+In one the vault is right and the liars have had that time, in the other it is not, and no peer sees a difference. Other peers' clocks do not help, as a fleet may share one wrong time server.
 
-**Test.** `TestAFastClockHoldsUpNoNightWithANewSeed` is expected to fail.
+**Test.** `TestAFastClockHoldsUpNoNightWithANewSeed` and `TestASeedThatTheVaultHasDatedGrowsOld`. `TestAFastClockHoldsUpNoNightWithASeedThatTheVaultHasNotDated` is the first one as it was, and marks what is left.

@@ -141,7 +141,7 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Object: "/" + s.key, Endpoint: s.endpoint, Protected: s.protected, ClockAhead: s.clock.Ahead(),
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Object: "/" + s.key, Endpoint: s.endpoint, Protected: s.protected, ClockAhead: s.clock.Ahead(), PresentAhead: s.clock.PresentAhead(),
 		Unreadable: s.unreadable, Reconsider: s.reconsider, Uploads: s.uploads}
 }
 
