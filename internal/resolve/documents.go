@@ -20,7 +20,7 @@ import (
 
 // This file accounts for the vault's documents, which each node reads whole before a job: a repository's pointer and list, and a list of checksums.
 //
-// The download of new bytes counts towards the job that a look then finds. To download the same bytes again is a check, which only an
+// The download of new bytes goes on a tab, and counts towards the job that a look then finds. To download the same bytes again is a check, which only an
 // unfinished job counts. The last download is kept in the state folder, so a restart pays nothing for a version that proves it unchanged.
 
 // documentPart begins the names under which they are kept.
@@ -102,10 +102,10 @@ func writeKept(out string, name state.Name, head documentHead, text io.ReadClose
 	return err
 }
 
-// Recall gives the vault's documents what an earlier run has kept of them beside an output.
+// Recall gives the vault's documents what an earlier run has kept of them beside an output, and has their downloads counted there.
 func (t Terms) Recall(ctx context.Context, out string) {
 	for name, d := range t.Manifests.documents(ctx) {
-		if d.IsEmpty() {
+		if d.UseTab(tabOf(out, name, t.ChunkSize)); d.IsEmpty() {
 			readKept(out, name, func(head documentHead, text io.Reader) {
 				if head.Place == d.Place() {
 					d.Recall(head.Download, text)
@@ -119,9 +119,9 @@ func (t Terms) Recall(ctx context.Context, out string) {
 type documentBill struct {
 	sealReader
 	documents map[state.Name]*source.Document
-	// These are the chunks of new bytes and of repeats, and the account that has them.
-	first, again int
-	account      dataset.Hash
+	// These are the chunks that count in any case and those of checks, and the account that has them.
+	owed, again int
+	account     dataset.Hash
 }
 
 // billDocuments returns the bill, and the context under which the look is to read them.
@@ -136,16 +136,27 @@ func (s sealReader) billDocuments(ctx context.Context) (context.Context, *docume
 func (t Terms) WithinCap(ctx context.Context, out string) context.Context {
 	chunk := int64(t.ChunkSize)
 	budget := source.Budget{Most: t.MaxReads * chunk}
-	if isAgent := t.LastOut != nil; t.MaxReads > 0 && !isAgent && out != "" {
-		budget.Spent = func(size int64) bool {
-			if size <= chunk {
-				return false
-			}
-			past, err := depot.ReadPast(out)
-			return err == nil && !depot.NightOf(out, past.Job, past.Finished).Over && past.Reads*chunk+size > budget.Most
+	if t.isCappedGet() && out != "" {
+		budget.Again = func(size int64) (counts, spent bool) {
+			reads, underWay := t.readsSoFar(ctx, out)
+			return underWay, underWay && size > chunk && reads*chunk+size > budget.Most
 		}
 	}
 	return source.WithBudget(ctx, budget)
+}
+
+func (t Terms) isCappedGet() bool { return t.MaxReads > 0 && t.LastOut == nil }
+
+// readsSoFar returns what the sync that is under way at an output has read, with or without a job.
+func (t Terms) readsSoFar(ctx context.Context, out string) (reads int64, underWay bool) {
+	reads = pendingOf(out).latest().count()
+	for name := range t.Manifests.documents(ctx) {
+		reads += tabOf(out, name, t.ChunkSize).file.latest().count()
+	}
+	if past, err := depot.ReadPast(out); err == nil && !depot.NightOf(out, past.Job, past.Finished).Over {
+		return reads + past.Reads, true
+	}
+	return reads, reads > 0
 }
 
 func (b *documentBill) chunks(size int64) int {
@@ -155,40 +166,54 @@ func (b *documentBill) chunks(size int64) int {
 // putDown counts what has been downloaded so far, for the data that the look has found. The account is zero if it has found none.
 // The reads have been made, so the ceiling cannot refuse them, and the job reports a disk that fails.
 func (b *documentBill) putDown(account dataset.Hash, listed dataset.List) {
-	first, again, counts := 0, 0, account != dataset.Hash{}
-	var keep []func()
+	owed, again, counts := 0, 0, account != dataset.Hash{}
+	var afterwards []func()
 	for name, d := range b.documents {
+		tab := d.UseTab(tabOf(b.out, name, b.chunkSize)).(*documentTab)
+		complete, others := tab.take()
 		last, text, times := d.Tally()
+		// With no data, a download waits on the tab if it bears on a cap. Otherwise the kept text stands for it, until a look finds some.
+		waits := !counts && complete > 0 && b.terms.isCappedGet() && b.chunks(last.Size) > 1
+		if counts {
+			owed += others
+			afterwards = append(afterwards, func() { tab.remove(complete + others) })
+		}
 		if text == nil {
 			continue
 		}
 		var kept documentHead
 		readKept(b.out, name, func(head documentHead, _ io.Reader) { kept = head })
 		counted := kept.Counted && kept.Download.Sum == last.Sum
-		if counted {
+		if counted && counts && b.terms.isCappedGet() { // the tab has those that a sync made
+			owed += complete
+			again += max(int(times)*b.chunks(last.Size)-complete, 0)
+		} else if counted {
 			again += int(times) * b.chunks(last.Size)
 		} else if counts && (times > 0 || kept.Download.Sum == last.Sum) {
-			first += int(max(times, 1)) * b.chunks(last.Size)
+			owed += int(max(times, 1)) * b.chunks(last.Size)
 			b.noteBytes(max(times, 1) * last.Size)
 		}
-		if head := (documentHead{d.Place(), last, counted || counts}); !head.equal(kept) {
-			keep = append(keep, func() { _ = writeKept(b.out, name, head, text()) }) // or else the next run pays again
+		if head := (documentHead{d.Place(), last, counted || counts || waits}); !head.equal(kept) {
+			afterwards = append(afterwards, func() { _ = writeKept(b.out, name, head, text()) }) // or else the next run pays again
+		}
+		if !counts && !waits {
+			afterwards = append(afterwards, func() { tab.remove(complete) })
 		}
 	}
-	if b.first, b.again = b.first+first, b.again+again; counts {
+	if b.owed, b.again = b.owed+owed, b.again+again; counts {
 		if account != b.account { // the pending reads are those of one account
-			first, again, b.account = b.first, b.again, account
+			owed, again, b.account = b.owed, b.again, account
 		}
 		b.pending, b.listed = pendingOf(b.out).forData(account), listed
-		if first > 0 {
-			_ = b.pending.charge(first)
+		if owed > 0 {
+			_ = b.pending.charge(owed)
 		}
 		if again > 0 {
 			_ = (&payment{sealReader: b.sealReader, part: documentPart, check: true}).charge(again)
 		}
 	}
-	for _, write := range keep { // only now, so that a kill cannot leave a download that nothing has counted
-		write()
+	for _, step := range afterwards { // only now, so that a kill cannot leave a download that nothing has counted
+		step()
 	}
 }
 

@@ -25,6 +25,16 @@ func (t pendingReads) forData(data dataset.Hash) pendingReads {
 	return pendingReads{t.out, t.name, data}
 }
 
+// latest returns the count for whichever data was last read for.
+func (t pendingReads) latest() pendingReads {
+	marks, _ := state.Bytes(state.Name(t.name)).Read(t.out)
+	t.data = dataset.Hash{1} // which the zeros of chargeUnnamed do not begin with
+	if len(marks) >= len(t.data) && dataset.Hash(marks) != (dataset.Hash{}) {
+		t.data = dataset.Hash(marks)
+	}
+	return t
+}
+
 // charge is durable when it returns. Where there is no state folder yet, it does nothing.
 func (t pendingReads) charge(chunks int) error {
 	var marks []byte

@@ -24,6 +24,7 @@ type Document struct {
 	url    string        // redacted
 	life   time.Duration // for which a time and a size may vouch for a download. A publisher can keep both
 	last   atomic.Pointer[fetched]
+	tab    atomic.Pointer[Tab]
 }
 
 // A fetched is the outcome of one download.
@@ -83,15 +84,17 @@ func (d *Document) Open(ctx context.Context, limit int64) (io.ReadCloser, error)
 	stamp, _ := d.source.Peek(ctx, Page{Kind: MarkerPage, Name: d.name}) // zero if HEAD fails, and then GET decides
 	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != backend.Unversioned && d.settled(last) {
 		return last.text.Open(), nil
-	} else if err := d.checkSize(ctx); err != nil {
+	}
+	size, err := d.checkSize(ctx, stamp)
+	if err != nil {
 		return nil, err
 	}
-	return d.fetch(ctx, limit, stamp, Insist)
+	return d.fetch(ctx, limit, size, stamp, Insist)
 }
 
 // Fetch makes one attempt to get the whole document, and refuses one of over limit bytes.
 func (d *Document) Fetch(ctx context.Context, limit int64) (io.ReadCloser, error) {
-	return d.fetch(ctx, limit, dataset.Hash{}, func(_ context.Context, request func() (*Answer, error)) (*Answer, error) { return request() })
+	return d.fetch(ctx, limit, 0, dataset.Hash{}, func(_ context.Context, request func() (*Answer, error)) (*Answer, error) { return request() })
 }
 
 // FetchObject is Fetch for a file of the tree that is never rewritten, and that takes the place of the document's own.
@@ -101,11 +104,13 @@ func (d *Document) FetchObject(ctx context.Context, name string, limit int64) (i
 	if last != nil && last.Edition == now.Edition {
 		return last.text.Open(), nil
 	}
+	paid := &charge{tab: d.tab.Load()}
+	paid.atLeast(limit)
 	body, err := d.source.Open(ctx, dataset.File{Name: name}, 0, backend.WholeFile)
-	if err == nil {
-		err = d.download(&now, body, limit)
-	}
 	if err != nil {
+		paid.failed(err)
+		return nil, err
+	} else if err := d.download(&now, body, limit, paid); err != nil {
 		return nil, err
 	}
 	d.last.Store(&now)
@@ -115,14 +120,29 @@ func (d *Document) FetchObject(ctx context.Context, name string, limit int64) (i
 // Drop discards the last download.
 func (d *Document) Drop() { d.last.Store(nil) }
 
-func (d *Document) fetch(ctx context.Context, limit int64, stamp dataset.Hash, send func(context.Context, func() (*Answer, error)) (*Answer, error)) (io.ReadCloser, error) {
+// fetch takes the size that the document is expected to have, or 0.
+func (d *Document) fetch(ctx context.Context, limit, size int64, stamp dataset.Hash, send func(context.Context, func() (*Answer, error)) (*Answer, error)) (io.ReadCloser, error) {
 	last, now := d.last.Load(), fetched{stamp: stamp, began: time.Now()}
 	budget, _ := ctx.Value(budgetKey{}).(Budget)
 	vouched := last != nil && (last.Edition.Proves || last.stamp == stamp && d.settled(last))
-	if vouched || last != nil && budget.Spent != nil && budget.Spent(last.Size) {
+	var counts, spent bool
+	if !vouched && last != nil && budget.Again != nil {
+		counts, spent = budget.Again(last.Size)
+	}
+	if vouched || spent {
 		ctx = backend.Unless(ctx, last.Edition)
 	}
+	// A check that expects no news writes nothing to the disk. If it finds some, that is counted before it is read.
+	paid := &charge{tab: d.tab.Load(), stamp: stamp}
+	if last == nil || counts && !spent || !spent && last.stamp != stamp && (last.stamp != dataset.Hash{} || size > 0 && size != last.Size) {
+		paid.atLeast(size)
+	}
 	body, err := send(ctx, func() (*Answer, error) { return d.source.Open(ctx, dataset.File{Name: d.name}, 0, backend.WholeFile) })
+	if err != nil {
+		paid.failed(err)
+	} else if paid.bytes > 0 || last == nil || last.Edition != body.Edition && !last.Edition.Same(body.Edition) {
+		paid.atLeast(min(body.Edition.Size, limit))
+	}
 	switch {
 	case errors.Is(err, backend.ErrUnchanged) && !vouched:
 		return nil, fmt.Errorf("only another read can show whether %s has changed, and that would take this peer past its limit on reads; %w", d.url, ErrCeiling)
@@ -134,7 +154,7 @@ func (d *Document) fetch(ctx context.Context, limit int64, stamp dataset.Hash, s
 		return nil, err
 	default:
 		now.Edition = body.Edition
-		if err := d.download(&now, body, limit); err != nil {
+		if err := d.download(&now, body, limit, paid); err != nil {
 			return nil, err
 		}
 	}
@@ -146,9 +166,15 @@ func (d *Document) fetch(ctx context.Context, limit int64, stamp dataset.Hash, s
 }
 
 // download reads an answer into f, counts it, and closes it.
-func (d *Document) download(f *fetched, body io.ReadCloser, limit int64) error {
+func (d *Document) download(f *fetched, body io.ReadCloser, limit int64, paid *charge) error {
 	defer body.Close()
-	if err := f.fill(io.LimitReader(body, limit+1)); err != nil {
+	err := f.fill(io.LimitReader(body, limit+1))
+	if paid.bytes > 0 && err != nil {
+		paid.atLeast(f.Size)
+	} else if paid.bytes > 0 {
+		paid.recount(f.Size, true)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: the answer was cut off: %w", d.url, err)
 	} else if f.Size > limit {
 		return fmt.Errorf("%w: %s has over %d bytes; %w", ErrUnsupported, d.url, limit, ErrTooLong)

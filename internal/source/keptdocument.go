@@ -42,12 +42,51 @@ func (d *Document) Recall(was Download, text io.Reader) {
 	}
 }
 
+// A Tab counts a Document's downloads durably, before they are asked for. A stamp names the document's version, and is zero if that is not known.
+type Tab interface {
+	// Recount changes the bytes that one download counts for. complete says that it has ended, and that Tally will report it.
+	Recount(stamp dataset.Hash, was, is int64, complete bool)
+	// Owed returns the bytes that are on the tab.
+	Owed(stamp dataset.Hash) int64
+}
+
+// UseTab gives the document a tab, unless it has one. It returns the tab that is in use.
+func (d *Document) UseTab(t Tab) Tab {
+	d.tab.CompareAndSwap(nil, &t)
+	return *d.tab.Load()
+}
+
+// A charge is what one download has put on a tab, which may be nil.
+type charge struct {
+	tab   *Tab
+	stamp dataset.Hash
+	bytes int64
+}
+
+func (c *charge) recount(bytes int64, complete bool) {
+	if c.tab != nil && (bytes > 0 || c.bytes > 0) {
+		(*c.tab).Recount(c.stamp, c.bytes, bytes, complete)
+		c.bytes = bytes
+	}
+}
+
+// atLeast counts one chunk for a size that is not known.
+func (c *charge) atLeast(bytes int64) { c.recount(max(c.bytes, bytes, 1), false) }
+
+// failed takes the charge back if the request has cost nothing.
+func (c *charge) failed(err error) {
+	if backend.Unbilled(err) {
+		c.recount(0, false)
+	}
+}
+
 // A Budget bounds the downloads of documents.
 type Budget struct {
 	// Most is the size of the largest that Open may download, or 0 for any.
 	Most int64
-	// Spent, if not nil, reports whether so many bytes cannot be paid for a second time. A document that shows only the same time and size is then refused.
-	Spent func(bytes int64) bool
+	// Again, if not nil, reports whether a second download of so many bytes would count, and whether it cannot be paid for.
+	// A document that shows only the same time and size is then refused.
+	Again func(bytes int64) (counts, spent bool)
 }
 
 type budgetKey struct{}
@@ -57,17 +96,21 @@ func WithBudget(ctx context.Context, b Budget) context.Context {
 	return context.WithValue(ctx, budgetKey{}, b)
 }
 
-// checkSize refuses a document that is over the budget, before any of it is billed. If the server does not say, GET decides.
-func (d *Document) checkSize(ctx context.Context) error {
+// checkSize refuses a document that is over the budget, before any of it is billed. It returns the size, or 0 if it has not learnt that. GET then decides.
+func (d *Document) checkSize(ctx context.Context, stamp dataset.Hash) (int64, error) {
 	budget, _ := ctx.Value(budgetKey{}).(Budget)
 	if budget.Most == 0 {
-		return nil
+		return 0, nil
 	}
 	f, _ := FollowUp(ctx, func() (dataset.File, error) { return d.source.Stat(ctx, d.name) }) // the size may come with an error about the version
-	if last := d.last.Load(); f.Size > budget.Most && (last == nil || last.Size != f.Size) {
-		return fmt.Errorf("%s has %d bytes, which would take this peer past its limit on reads; %w", d.url, f.Size, ErrCeiling)
+	var owed int64
+	if tab := d.tab.Load(); tab != nil {
+		owed = (*tab).Owed(stamp)
 	}
-	return nil
+	if last := d.last.Load(); f.Size > 0 && owed+f.Size > budget.Most && (last == nil || last.Size != f.Size) {
+		return 0, fmt.Errorf("%s has %d bytes, which would take this peer past its limit on reads; %w", d.url, f.Size, ErrCeiling)
+	}
+	return max(f.Size, 0), nil
 }
 
 // Upkeep is what it costs to follow a Document.

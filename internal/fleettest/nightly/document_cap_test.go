@@ -12,7 +12,6 @@ import (
 
 	"mete/internal/event"
 	. "mete/internal/fleettest"
-	"mete/internal/knownbug"
 )
 
 // These tests are of lists of checksums that are read before there is a job to count them in.
@@ -60,11 +59,9 @@ func TestAListIsCountedAlthoughAKillEndsItsRead(t *testing.T) {
 		p.Kill()
 		run := get()
 		run.AwaitExit(0)
-		var broken error
 		if counted := run.Events(event.Done)[0].Reads; counted < 2*sumsChunks {
-			broken = fmt.Errorf("a list of %d chunks has been served twice, and %d are counted", sumsChunks, counted)
+			f.Errorf("a list of %d chunks has been served twice, and %d are counted", sumsChunks, counted)
 		}
-		knownbug.Expect(f, "killed-list-read-is-uncounted", broken)
 	})
 }
 
@@ -83,6 +80,6 @@ func TestAListKeepsToTheCapBeforeAJobBegins(t *testing.T) {
 		for range 2 {
 			p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--timeout", "10s", "--max-reads", fmt.Sprint(sumsChunks+5)).AwaitExit(3)
 		}
-		knownbug.Expect(f, "capped-get-rereads-checksums", overpaid(int(reads.Load())*sumsChunks, sumsChunks+5))
+		f.Must(overpaid(int(reads.Load())*sumsChunks, sumsChunks+5))
 	})
 }
