@@ -29,4 +29,4 @@ They now also refuse a file of nginx's own, by itself and in either direction, i
 - [The cost of each look](bugs/cache-refetches-unchanged-tree.md), [caches that cannot be bypassed](bugs/aged-file-cache-is-refused.md) and [a stale ETag under checksums](bugs/stale-etag-defeats-cache-bypass.md) are open.
 - A single file or a manifest whose server refuses the query, or whose cache ignores it, is taken as the cache has it. Signed URLs and CDNs do so, and the manual lets a seal
   come through any cache. Only a list for which a marker is to vouch is refused then.
-- Behind `open_file_cache`, an undated file, or one whose old time a zone could explain, still passes.
+- Behind `open_file_cache`, an old file [that fits the index](bugs/open-file-cache-passes-for-zone.md) still passes.

@@ -38,6 +38,7 @@ var notBugs = map[string]kind{
 	"cached-overwrite-blends":           assumption("A1"),
 	"cached-marker-outlasts-removal":    assumption("A1"),
 	"cached-seal-drops-new-hidden":      assumption("A1"),
+	"open-file-cache-fits-index":        assumption("A1"),
 	"passing-refusal-hides-seal":        assumption("A1"),
 	"cut-list-hides-new-files":          assumption("A1"),
 	"paused-upload-is-copied":           assumption("A2"),
@@ -50,6 +51,8 @@ var notBugs = map[string]kind{
 	"reupload-stops-unfinished-get":   limit,
 	"midsync-reupload-strands-member": limit,
 	"unconfirmed-reads-are-rebought":  limit,
+
+	"fast-clock-ages-local-seed": limit,
 
 	"wiped-after-done-strands":        limit,
 	"old-farewells-strand-peer":       limit,
