@@ -1,6 +1,6 @@
 package agent
 
-// This file takes out of a version what a failed run of --prepare has left there. The next run would otherwise
+// This file takes out of a version what a failed run of --prepare or the hook has left there. The next run would otherwise
 // stumble on those files, as mkdir does, or take a cut one for finished, as make does.
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"mete/internal/carry"
 	"mete/internal/disk"
+	"mete/internal/event"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -42,9 +43,9 @@ type extras struct {
 	entries map[string]disk.Info
 }
 
-func (a *agent) extrasOf(v version) (extras, error) {
-	folder, err1 := state.FolderOf(nil, a.versions.path(v))
-	tops, err2 := a.hook.survey(v)
+func (h *hook) extrasOf(v version) (extras, error) {
+	folder, err1 := state.FolderOf(nil, h.versions.path(v))
+	tops, err2 := h.survey(v)
 	if err := cmp.Or(err1, err2); err != nil {
 		return extras{}, err
 	}
@@ -67,39 +68,64 @@ func (a *agent) extrasOf(v version) (extras, error) {
 	return e, nil
 }
 
-// noteBeforeRun comes just before --prepare is started.
-func (a *agent) noteBeforeRun(v version) error {
-	e, err := a.extrasOf(v)
-	if err != nil {
-		return err
+// leave drops an entry, with the folders that would take it along.
+func (e extras) leave(name string) {
+	for ; name != "/" && name != "." && name != ""; name = filepath.Dir(name) {
+		delete(e.entries, name)
 	}
-	before := map[string]outline{}
-	for name, info := range e.entries {
-		before[name] = outlineOf(info)
-	}
-	return disk.Explain(beforeRunNote.WriteIn(e.Folder, before))
 }
 
-// deleteOutput deletes the entries that were made during a run which has just found the disk full, since they hold the room that the next run needs.
-// It spares those that were only moved there, or are another user's. Whatever stays is set aside before the next run.
-func (a *agent) deleteOutput(v version) {
-	e, err1 := a.extrasOf(v)
-	before, err2 := beforeRunNote.Read(a.versions.path(v))
-	began, err3 := disk.OS.Stat(e.Path(beforeRun))
-	if cmp.Or(err1, err2, err3) != nil {
-		return
+func (e extras) outlines() map[string]outline {
+	all := map[string]outline{}
+	for name, info := range e.entries {
+		all[name] = outlineOf(info)
 	}
-	changed := map[string]bool{}
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(e.entries))) { // a folder comes after its content
-		info, dir := e.entries[name], filepath.Dir(e.Out+name)
-		if _, old := before[name]; !old && cmp.Or(info.Born, info.Changed) >= began.Modified && (info.Owner == began.Owner || began.Owner == 0) { // root's tar keeps an archive's owners
-			restore := e.FS.Unprotect(dir)
-			_ = e.FS.Remove(e.Out + name)
-			restore()
-			changed[dir] = true
+	return all
+}
+
+// changedSince returns the entries that are new or changed, without those that go with their folder.
+func (e extras) changedSince(before map[string]outline) []string {
+	changed := func(name string) bool {
+		info, exists := e.entries[name]
+		was, old := before[name]
+		return exists && (!old || was != outlineOf(info))
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.entries)), func(name string) bool { return !changed(name) || changed(filepath.Dir(name)) })
+}
+
+// noteBeforeRun comes just before --prepare is started.
+func (r *commandRun) noteBeforeRun() error {
+	return disk.Explain(beforeRunNote.WriteIn(r.before.Folder, r.before.outlines()))
+}
+
+// foreignPolicy returns the part of a policy that says what becomes of files which are not the dataset's.
+func (a *agent) foreignPolicy(p store.Policy) store.Policy {
+	return store.Policy{DeleteForeign: p.DeleteForeign, SetAside: event.ReportAside(a.Report)}
+}
+
+// clearAfterFullDisk takes out of a version whatever a run of the hook may have cut. It calls makeRoom, and returns that function's answer.
+// The version is in use, so it leaves what a process is writing, what is another user's, and all that is made from now on.
+func (h *hook) clearAfterFullDisk(r *commandRun, makeRoom func() bool) bool {
+	if r == nil {
+		return makeRoom()
+	}
+	e, err := h.deleteOutput(r, h.policy)
+	names := e.changedSince(r.before.outlines())
+	setAside := func() error {
+		names = slices.DeleteFunc(names, func(name string) bool { return gone(e.Out + name) })
+		return e.takeOut(names, store.Policy{SetAside: h.policy.SetAside})
+	}
+	failure := setAside()
+	again := makeRoom()
+	for again && disk.Full(failure) { // a new folder takes room too
+		if failure = setAside(); disk.Full(failure) {
+			again = makeRoom()
 		}
 	}
-	_ = e.sync(changed) // or else a power cut may bring them back, while the note is still there
+	if err = cmp.Or(err, failure); err != nil {
+		h.log.Error("cannot set aside what the hook has left, so some of its files may be cut", "version", r.in, "err", err)
+	}
+	return again && err == nil
 }
 
 // clearLeftovers sets aside whatever was made or changed in a version since a run of --prepare began that did not pass. The operator may have put it there since.
@@ -110,7 +136,7 @@ func (t *target) clearLeftovers(ctx context.Context, v version, trip *carry.Trip
 		return nil
 	}
 	awaitEarlierHook(ctx, prepareLock, t.versions.locked(), t.Log) // a run that was stopped may still be writing
-	e, err := t.extrasOf(v)
+	e, err := t.hook.extrasOf(v)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
@@ -119,28 +145,25 @@ func (t *target) clearLeftovers(ctx context.Context, v version, trip *carry.Trip
 			delete(e.entries, name)
 		}
 	}
-	maps.DeleteFunc(e.entries, func(name string, info disk.Info) bool {
-		was, old := before[name]
-		return old && was == outlineOf(info)
-	})
-	tops := slices.DeleteFunc(slices.Sorted(maps.Keys(e.entries)), func(name string) bool {
-		_, goesWithFolder := e.entries[filepath.Dir(name)]
-		return goesWithFolder
-	})
-	if err := e.takeOut(tops, t.policy); err != nil {
+	if err := e.takeOut(e.changedSince(before), t.policy); err != nil {
 		return fmt.Errorf("cannot set aside what an earlier run of --prepare has left: %w", disk.Explain(err))
 	}
 	return nil
+}
+
+// asideName returns an entry's name within a folder of what is set aside.
+func (e extras) asideName(name string) string {
+	if name[0] != '/' { // it lies beside a single file
+		return filepath.Base(e.Out) + name
+	}
+	return name[1:]
 }
 
 // takeOut durably moves some entries into a new, private folder beside the version, or deletes them if the policy says so.
 func (e extras) takeOut(names []string, p store.Policy) (err error) {
 	aside, moved, changed := "", []string(nil), map[string]bool{}
 	move := func(name string) error {
-		from, below := e.Out+name, name[1:]
-		if name[0] != '/' { // it lies beside a single file
-			below = filepath.Base(e.Out) + name
-		}
+		from, below := e.Out+name, e.asideName(name)
 		changed[filepath.Dir(from)] = true
 		defer e.FS.Unprotect(filepath.Dir(from))()
 		if p.DeleteForeign && disk.RemoveAll(e.FS, from) == nil {

@@ -163,15 +163,18 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 		return err
 	}
 	if t.PrepareCommand != "" {
-		if err := t.noteBeforeRun(v); err != nil {
+		var run *commandRun
+		if run, err = t.hook.beginRun(v); err != nil {
+			return err
+		} else if err := run.noteBeforeRun(); err != nil {
 			return err
 		}
 		defer func() {
 			if disk.Full(err) && !t.versions.prepared(v) {
-				t.deleteOutput(v)
+				_, _ = t.hook.deleteOutput(run, t.policy) // whatever stays is set aside before the next run
 			}
 		}()
-		if why, err := t.runPrepare(ctx, v); err != nil {
+		if why, err := t.runPrepare(ctx, v, run); err != nil {
 			return err
 		} else if why != "" {
 			r := &rejection{v, t.release, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
@@ -194,7 +197,7 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 }
 
 // runPrepare runs the command, and returns why the version is rejected, or "".
-func (t *target) runPrepare(ctx context.Context, v version) (why string, err error) {
+func (t *target) runPrepare(ctx context.Context, v version, run *commandRun) (why string, err error) {
 	overrides, err := t.versions.overrides()
 	if err == nil { // the version may have been made before there was a command
 		err = overrides.PartAll(t.versions.path(v))
@@ -222,7 +225,7 @@ func (t *target) runPrepare(ctx context.Context, v version) (why string, err err
 	t.preparing = v
 	t.openShelf(jobRunning) // the command may take hours
 	wasFull := t.versions.watchRoom(ctx)
-	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output.writer, outputReader: output.reader,
+	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output.writer, outputReader: output.reader, watched: run,
 		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
 	output.finish()
 	said := output.lastLine()
