@@ -28,7 +28,8 @@ const (
 	leastPause  = time.Minute
 	pauseFactor = 200
 
-	askAgainAfter = 15 * time.Second
+	// Under --seal nothing that the agent watches shows a file's mode. So it asks for the modes as a routine, and sooner after an incomplete answer.
+	askAgainAfter, askAsRoutineAfter = 15 * time.Second, 3 * time.Minute
 )
 
 // opened returns the overrides, or nil if nothing has needed them yet.
@@ -134,11 +135,11 @@ func (a *agent) watchAccess() func(stopping bool) {
 	}
 }
 
-// keepAskingForModes opens a version that was left closed because the vault did not answer.
+// keepAskingForModes closes what the vault closes between syncs, and opens a version that was left closed because the vault did not answer.
 func (a *agent) keepAskingForModes(ctx context.Context) {
 	for backoff.Sleep(ctx, backoff.Jitter(askAgainAfter)) == nil {
 		if o := a.versions.access.opened(); o != nil {
-			if err := o.AskAgain(ctx); err != nil {
+			if err := o.AskAgain(ctx, max(a.Every, askAsRoutineAfter)); err != nil {
 				a.Log.Error("could not give a version the vault's modes", "err", err)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -100,8 +101,8 @@ type Overrides struct {
 	seen   sighting   // by the last Watch that looked at everything
 	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished
 
-	watches    []*chmodwatch.Watch // the latest comes last
-	unanswered sync.Map            // by path, the *question of each copy for which the vault has not answered in full
+	watches   []*chmodwatch.Watch // the latest comes last
+	questions sync.Map            // by path, the *question of each copy whose vault states modes
 }
 
 // A sighting sums up what Watch looks at each time. It is a hint of when to look further, and decides nothing.
@@ -298,19 +299,36 @@ func Refit(out string, p Policy) error {
 	return question{home: h, listed: p.sourceMode}.refitTo(h.askLateModes(context.Background()))
 }
 
-// AskAgain is Refit for each copy whose vault did not answer in full when it was last asked for modes, if it does now.
-func (o *Overrides) AskAgain(ctx context.Context) (err error) {
-	for out, value := range o.unanswered.Range {
-		q := value.(*question)
-		if _, exists, failure := disk.Stat(q.fs, q.out); !exists && failure == nil {
-			o.unanswered.CompareAndDelete(out, value)
-		} else if time.Now().Before(q.due) {
+// AskAgain is Refit for each copy whose question is due, if the vault answers.
+func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err error) {
+	for out, value := range o.questions.Range {
+		q := *value.(*question)
+		inUse := o.InUse(q.out)
+		if _, exists, failure := disk.Stat(q.fs, q.out); !exists && failure == nil || q.since.IsZero() && !inUse && o.hasLater(&q) {
+			o.questions.CompareAndDelete(out, value) // which frees its list of files
+		} else if !q.isDue(inUse, every) {
 			continue
-		} else if late := q.askLateModes(ctx); !late.silent {
+		} else if late := q.askLateModes(ctx); q.since.IsZero() && (late.silent || maps.Equal(late.modes, q.modes)) {
+			q.asked, q.took = time.Now(), late.took
+			if late.silent { // the time that it took says nothing of the vault's work
+				q.took = value.(*question).took
+			}
+			o.questions.CompareAndSwap(out, value, &q)
+		} else if now, _ := o.questions.Load(out); !late.silent && now == value { // or else a job has applied another seal meanwhile
 			err = errors.Join(err, q.refitTo(late))
 		}
 	}
 	return err
+}
+
+// hasLater reports whether another copy that is not in use has been asked about since. The latest may be waiting for its switch.
+func (o *Overrides) hasLater(q *question) bool {
+	for _, value := range o.questions.Range {
+		if other := value.(*question); other.asked.After(q.asked) && !o.InUse(other.out) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q question) refitTo(late lateModes) error {

@@ -52,6 +52,7 @@ func (s *Store) listedModes() sourceMode {
 // lateModes are what Policy.LateModes has returned.
 type lateModes struct {
 	modes map[string]fs.FileMode
+	took  time.Duration
 	// silent means that the vault has not answered. A new copy then has its top closed.
 	silent  bool
 	inPlace bool               // the copy is not new
@@ -116,8 +117,9 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	if h.policy.LateModes == nil || h.policy.Lender != "" {
 		return lateModes{}
 	}
+	began := time.Now()
 	modes, err := h.policy.LateModes(ctx, h.policy.KnowsOwnVault(h.out))
-	return lateModes{modes: modes, silent: err != nil}
+	return lateModes{modes: modes, took: time.Since(began), silent: err != nil}
 }
 
 // settle takes the grants of a copy that is in place, or of the one that a new copy follows. It copies what it needs, as they are about to be rewritten.
@@ -133,27 +135,42 @@ func (late *lateModes) settle(last *sorted.Map[grant], inPlace bool) {
 	}
 }
 
-// A question is a copy for which an agent must ask the vault again.
+// A question is a copy for which an agent must ask the vault again, since that can close a file at any time.
 type question struct {
 	home
-	listed     sourceMode
-	since, due time.Time
+	listed sourceMode
+	asked  time.Time
+	took   time.Duration
+	modes  map[string]fs.FileMode // the answer that the copy has
+	// since is when the answers began to be incomplete. It is zero if the last was complete.
+	since time.Time
 }
 
-// note has an agent ask again unless the answer was complete, once the modes have been applied.
+// askingShare is how many times as long as an answer took an agent waits before it next asks as a routine. A vault that gets busy is so asked less often.
+const askingShare = 200
+
+// isDue reports whether it is time to ask. The copy in use is asked about as a routine, but no more often than every so long.
 // A file may stay denied or absent for good, and each answer costs a listing, so the pauses after such answers grow.
+func (q *question) isDue(inUse bool, every time.Duration) bool {
+	waited := time.Since(q.asked)
+	return inUse && waited >= max(every, askingShare*q.took) || !q.since.IsZero() && waited >= q.asked.Sub(q.since)/2
+}
+
+// note has an agent ask again if the vault states modes, once those have been applied.
 func (late lateModes) note(q question) {
-	o, now := q.policy.Overrides, time.Now()
+	o := q.policy.Overrides
 	if o == nil {
 		return
-	} else if late.complete() {
-		o.unanswered.Delete(q.out)
+	} else if late.modes == nil && !late.silent {
+		o.questions.Delete(q.out)
 		return
-	} else if q.since.IsZero() {
-		q.since = now
 	}
-	q.due = now.Add(now.Sub(q.since) / 2)
-	o.unanswered.Store(q.out, &q)
+	if q.asked, q.took, q.modes = time.Now(), late.took, late.modes; late.complete() {
+		q.since = time.Time{}
+	} else if q.since.IsZero() {
+		q.since = q.asked
+	}
+	o.questions.Store(q.out, &q)
 }
 
 // closesTop reports whether a name is that of the top of a new copy, for which the vault has not answered.

@@ -14,7 +14,6 @@ import (
 
 	"mete/internal/disk"
 	. "mete/internal/fleettest"
-	"mete/internal/knownbug"
 )
 
 func TestWhatIsClosedAndSoonDeletedComesBackClosed(t *testing.T) {
@@ -238,15 +237,29 @@ func (r refusal) Write(body []byte) (int, error) {
 }
 
 func TestAnIdleAgentClosesAFileThatIsClosedAfterSealing(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		p, flags := f.Peers[0], sealOpenly(f, 3)
-		p.Agent(append(flags, "--settle", "0s", "--every", "10s")...).Await(switchedEvent)
-		f.Must(os.Chmod(filepath.Join(f.Dir, DataName, "in/1"), 0o600))
-		time.Sleep(5 * time.Minute) // of the virtual clock
-		var broken error
-		if othersMay(f, p.Out, "current", "in/1") {
-			broken = errors.New("the file is still open after thirty checks")
-		}
-		knownbug.Expect(f, "idle-agent-misses-closed-file", broken)
-	})
+	t.Parallel()
+	for name, c := range map[string]struct {
+		files                     int
+		byPath, absent, restarted bool
+	}{"asked": {files: 3}, "listed": {files: 20}, "by path": {files: 3, byPath: true}, "beside an absent file": {files: 3, absent: true}, "restarted": {files: 3, restarted: true}} {
+		runAlone(t, name, func(f *Fleet) {
+			p, flags, data := f.Peers[0], append(sealOpenly(f, c.files), "--settle", "0s", "--every", "10s"), filepath.Join(f.Dir, DataName)
+			url := map[bool]string{false: p.URL(), true: data + "/"}[c.byPath]
+			p.Start("agent", url, flags...).Await(switchedEvent)
+			if c.restarted {
+				p.Stop()
+				p.Start("agent", url, flags...).Await("done")
+			} else if c.absent {
+				f.Must(os.Remove(filepath.Join(data, "in/2")))
+				time.Sleep(30 * time.Minute) // of the virtual clock, in which the pauses after such answers grow
+			}
+			for _, mode := range []os.FileMode{0o600, 0o644, 0o600} {
+				f.Must(os.Chmod(filepath.Join(data, "in/1"), mode))
+				time.Sleep(5 * time.Minute)
+				if open := othersMay(f, p.Out, "current", "in/1"); open != (mode == 0o644) || !othersMay(f, p.Out, "current", "in/0") {
+					f.Errorf("five minutes after a chmod to %o, the file is open: %t", mode, open)
+				}
+			}
+		})
+	}
 }
