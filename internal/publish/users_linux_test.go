@@ -98,13 +98,14 @@ func TestAUserOutsideASetgidFoldersGroupGivesNewObjectsThatGroup(t *testing.T) {
 	}
 }
 
-// The repository's owner has let a colleague in by access lists. Each writes into the folders that the other has made.
+// The repository's owner has let a colleague in by access lists, or by a group that the owner is not in. Each writes into the folders that the other has made.
 func TestTwoPublishersTakeTurns(t *testing.T) {
 	const owner, colleague = 7100, 7101
 	for _, c := range []struct {
 		pointer fs.FileMode
 		listed  bool // the pointer has an access list, as the folder has
-	}{{0o660, true}, {0o664, true}, {0o644, false}} {
+		byGroup bool // neither has one
+	}{{0o660, true, false}, {0o664, true, false}, {0o644, false, false}, {0o660, false, true}, {0o640, false, true}, {0o644, false, true}} {
 		model := disk.Access{Owner: owner, Group: 7001, Perm: c.pointer}
 		ofTop := model.ForFolder()
 		var err error
@@ -112,6 +113,11 @@ func TestTwoPublishersTakeTurns(t *testing.T) {
 		must(t, err)
 		if ofTop.Perm |= 0o070; c.listed {
 			model.ACL = ofTop.ACL
+		} else if c.byGroup {
+			if !disk.KeepsACLs(disk.OS, os.TempDir()) {
+				t.Skip("this disk has no access lists")
+			}
+			ofTop.ACL, ofTop.Perm, ofTop.Group, model.Group = "", ofTop.Perm|disk.Setgid, colleague, colleague
 		}
 		top := repositoryWith(t, ofTop, model)
 		for turn, user := range []int{colleague, owner, colleague, owner} {

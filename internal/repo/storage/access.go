@@ -57,7 +57,7 @@ func (f *Folder) ownModel() (*disk.Access, error) {
 	user := f.User
 	if a == nil || user == 0 || user == a.Owner {
 		return a, err
-	} else if a.ACL != "" {
+	} else if a.ACL != "" || a.Perm&0o004 == 0 && f.needsNaming(*a) {
 		top, err := f.fsys.Stat(f.root)
 		if err != nil {
 			return nil, err
@@ -67,6 +67,16 @@ func (f *Folder) ownModel() (*disk.Access, error) {
 	}
 	a.Owner = user
 	return a, nil
+}
+
+// needsNaming reports whether an access is the repository's owner's, and only an access list can keep that user's rights to what this one makes.
+// A user whom this machine cannot look up may be outside the group too.
+func (f *Folder) needsNaming(a disk.Access) bool {
+	if f.User == 0 || a.Owner == 0 || a.Owner == f.User || disk.IsMember(a.Owner, a.Group) {
+		return false
+	}
+	top, err := f.fsys.Stat(f.root)
+	return err == nil && top.Owner == a.Owner && disk.KeepsACLs(f.fsys, f.root)
 }
 
 // conform gives an access to a temporary file or folder. It fails unless just the same users can then read that.
@@ -138,7 +148,7 @@ func (f *Folder) makeFolderLike(name string, model disk.Access) error {
 	}
 	want := model.ForFolder()
 	want.Perm, want.DefaultACL = want.Perm|above.Perm&disk.Setgid, above.DefaultACL
-	if above.ACL != "" || want.ACL != "" { // other publishers may write by the folders' access alone
+	if above.ACL != "" || want.ACL != "" || f.needsNaming(above) { // other publishers may write by the folders' access alone
 		want = want.WithWritersOf(above)
 	} else if above.Group == want.Group {
 		want.Perm |= above.Perm & 0o022 & (want.Perm >> 1)
