@@ -66,8 +66,8 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	}
 	subject.SkipsDenied = s.skipDenied || s.followsSkip
 	if s.source != nil && s.folder == nil {
-		mount, err := source.MountOf(ctx, s.source)
-		if subject.Mounted = mount.ID; err != nil {
+		mount, err := source.MountOf(ctx, s.source, dataset.List{})
+		if subject.Mounted = mount.Whole(); err != nil {
 			return err
 		}
 	}

@@ -1,22 +1,30 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/knownbug"
 )
 
 func TestAChangeTimeProvesAFileOnlyWithinOneMount(t *testing.T) {
 	t.Parallel()
 	earlier, later := time.Now().Unix()-3600, time.Now().Unix()+3600
+	inner := func(id uint64, name string) dataset.Mount {
+		return dataset.Mount{ID: 1, Disks: map[uint64]uint64{8: id}, Names: map[string]uint64{name: id}}
+	}
 	for name, c := range map[string]struct {
 		was, is dataset.Mount
 		keeps   bool
 	}{
 		"the same mount":                     {dataset.Mount{ID: 1}, dataset.Mount{ID: 1}, true},
 		"another mount":                      {dataset.Mount{ID: 1}, dataset.Mount{ID: 2}, false},
+		"the same mount of an inner disk":    {inner(3, "a"), inner(3, "a"), true},
+		"another mount of an inner disk":     {inner(3, "a"), inner(5, "a"), false},
+		"another mount of some other disk":   {inner(3, "b/"), inner(5, "b/"), true},
 		"an earlier release, in this boot":   {dataset.Mount{}, dataset.Mount{ID: 2, Booted: earlier}, true},
 		"an earlier release, in a past boot": {dataset.Mount{}, dataset.Mount{ID: 2, Booted: later}, false},
 	} {
@@ -49,6 +57,20 @@ func TestFactsThatNameNoMountCountOnlyInTheFirstThatIsRecorded(t *testing.T) {
 				t.Errorf("in mount %d, after mount 2, a job with %d pieces keeps them: %t", later, pieces, !keeps)
 			}
 		}
+	}
+}
+
+// The file has new bytes under its old version, and nothing that this machine can see has changed.
+func TestAPowerCutThatLeavesNoSignHidesNoEdit(t *testing.T) {
+	t.Parallel()
+	for name, mount := range map[string]dataset.Mount{"behind NFS": {}, "before the first run that records a mount": {ID: 3, Booted: 1}} {
+		j := newJob(t, oneFile)
+		out := save(t, j, 10, true)
+		_, err := takeUp(t.Context(), out, j, depot.Policy{Mount: mount}, nil)
+		if check(t, err); open(t, out).hasSettled(0) {
+			err = errors.New("the old bytes are kept after a power cut " + name)
+		}
+		knownbug.Expect(t, "unseen-power-cut-hides-edit", err)
 	}
 }
 

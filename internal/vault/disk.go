@@ -75,7 +75,7 @@ func (d disk) identify(o *Object, f *folder.File, fresh bool) (err error) {
 		return err
 	}
 	d.Outlast(f)
-	if mount := d.Mount().ID; mount != 0 && f.Size > 0 {
+	if mount := d.Mount(); mount.ID != 0 && f.Size > 0 {
 		o.Version, err = d.editions.of(f, mount)
 	}
 	return err
@@ -102,11 +102,11 @@ func (d disk) Folder(top, prefix string) ([]dataset.File, error) {
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	mount := d.Mount().ID
+	mount := d.Mount()
 	for i, f := range files {
 		if version, ok := d.editions.known(f, mount); ok {
 			files[i].Version = version
-		} else if f.Dated || mount != 0 && f.Size > 0 {
+		} else if f.Dated || mount.ID != 0 && f.Size > 0 {
 			workers.Go(func() error { return d.describeByBytes(&files[i]) })
 		}
 	}

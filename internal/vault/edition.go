@@ -18,7 +18,7 @@ import (
 // while the disk stays mounted, but a power cut can keep a write and lose its time. So each file is hashed once in each
 // mount, and keeps its version across a restart of the machine only if it has kept its bytes. See journal/same-file.md.
 
-// editions has the hash of each file's bytes, in some 50 bytes of memory. It is safe for concurrent use.
+// editions has the hash of each file's bytes, in some 60 bytes of memory. It is safe for concurrent use.
 type editions struct {
 	mu      sync.Mutex
 	byName  map[xxh3.Uint128]edition
@@ -26,25 +26,25 @@ type editions struct {
 	sumOf   func(*folder.File) (uint64, error)
 }
 
-type edition struct{ stamp, sum uint64 }
+type edition struct{ stamp, sum, device uint64 }
 
 func newEditions() *editions {
 	return &editions{byName: map[xxh3.Uint128]edition{}, hashing: map[xxh3.Uint128]chan struct{}{}, sumOf: sumOf}
 }
 
-// known returns the complete version of a file, if it has been hashed as it stands, in this mount.
-func (e *editions) known(f dataset.File, mount uint64) (version string, ok bool) {
+// known returns the complete version of a file, if it has been hashed as it stands, in the present mount of its disk.
+func (e *editions) known(f dataset.File, mount dataset.Mount) (version string, ok bool) {
 	e.mu.Lock()
 	had := e.byName[xxh3.HashString128(f.Name)]
 	e.mu.Unlock()
-	if had.stamp != xxh3.HashStringSeed(f.Version, mount) {
+	if had.stamp != xxh3.HashStringSeed(f.Version, mount.On(had.device)) {
 		return "", false
 	}
 	return dataset.WithSum(f.Version, had.sum), true
 }
 
 // of is known, but hashes the file if need be. Callers for one file take turns.
-func (e *editions) of(f *folder.File, mount uint64) (string, error) {
+func (e *editions) of(f *folder.File, mount dataset.Mount) (string, error) {
 	if version, ok := e.known(f.File, mount); ok {
 		return version, nil
 	}
@@ -59,7 +59,7 @@ func (e *editions) of(f *folder.File, mount uint64) (string, error) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.byName[name] = edition{xxh3.HashStringSeed(f.Version, mount), sum}
+	e.byName[name] = edition{xxh3.HashStringSeed(f.Version, mount.On(f.Device())), sum, f.Device()}
 	return dataset.WithSum(f.Version, sum), nil
 }
 

@@ -31,7 +31,7 @@ func TestAVersionOutlastsAMountOnlyWithItsBytes(t *testing.T) {
 		must(t, err)
 		defer f.Close()
 		f.Version = stamp
-		version, err := e.of(f, mount)
+		version, err := e.of(f, dataset.Mount{ID: 9, Disks: map[uint64]uint64{f.Device(): mount}})
 		must(t, err)
 		return version
 	}

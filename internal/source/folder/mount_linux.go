@@ -20,26 +20,34 @@ var mountTable = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\
 // localKinds are the file systems whose change times this machine's kernel keeps.
 var localKinds = []string{"ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "bcachefs", "zfs", "overlay"}
 
-// mountAt names the mount of the disk that holds a path. Of the disks below it only a restart of the machine counts,
-// since the whole tree would otherwise be read again whenever one of them had been away.
+// mountAt names the mount of the disk that holds a path, and those of the disks below it.
 func mountAt(path string) (m dataset.Mount) {
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path = real
 	}
 	table, _ := os.ReadFile("/proc/thread-self/mountinfo")
-	if device, local := localDevice(string(table), filepath.Clean(path)); local {
+	device, below, local := localDevices(string(table), filepath.Clean(path))
+	if local {
 		m = dataset.Mount{ID: tripwire.MountOf(device), Booted: bootTime()}
+	}
+	for _, other := range below {
+		if id := tripwire.MountOf(other); id != m.ID {
+			if m.Disks == nil {
+				m.Disks = map[uint64]uint64{}
+			}
+			m.Disks[other] = id
+		}
 	}
 	return m
 }
 
-// localDevice reports whether a table of mounts has a local disk at or below a path. It returns the device of the one that holds
-// the path, or else zero. Of two mounts at one point, the later hides the earlier.
-func localDevice(table, path string) (device uint64, local bool) {
+// localDevices reports whether a table of mounts has a local disk at or below a path. It returns the device of the one that holds
+// the path, or else zero, and those of the ones below. Of two mounts at one point, the later hides the earlier.
+func localDevices(table, path string) (device uint64, below []uint64, local bool) {
 	within := func(path, folder string) bool {
 		return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
 	}
-	holder, below := "", false
+	holder := ""
 	for line := range strings.Lines(table) {
 		mount, what, _ := strings.Cut(line, " - ")
 		fields := strings.Split(mount, " ")
@@ -49,17 +57,17 @@ func localDevice(table, path string) (device uint64, local bool) {
 		point := mountTable.Replace(fields[4])
 		kind, _, _ := strings.Cut(what, " ")
 		isLocal := slices.Contains(localKinds, kind)
-		if !within(path, point) {
-			below = below || isLocal && within(point, path)
-		} else if len(point) >= len(holder) {
-			var major, minor uint32
-			if holder, local = point, isLocal; local {
-				_, _ = fmt.Sscanf(fields[2], "%d:%d", &major, &minor) // or else only a restart counts
-			}
-			device = unix.Mkdev(major, minor)
+		var major, minor uint32
+		if isLocal {
+			_, _ = fmt.Sscanf(fields[2], "%d:%d", &major, &minor) // or else only a restart counts
+		}
+		if holds := within(path, point); holds && len(point) >= len(holder) {
+			holder, device, local = point, unix.Mkdev(major, minor), isLocal
+		} else if !holds && isLocal && within(point, path) {
+			below = append(below, unix.Mkdev(major, minor))
 		}
 	}
-	return device, local || below
+	return device, below, local || below != nil
 }
 
 func bootTime() int64 {
