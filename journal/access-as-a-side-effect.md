@@ -16,7 +16,7 @@ Clearing the umask would touch the whole process, and `unshare` for one thread i
 On a disk without access lists the umask still applies, and the command refuses if that would shut readers out.
 
 **Owners are users too.** A second publisher cannot keep the pointer's owner or group, so the access list names them. Only the top folder's owner is named, or a publisher whose entry had been removed would come back.
-A repository with no access list is given none. So an owner who is outside the group of a closed repository still loses the pointer to a member who publishes.
+A repository with no access list is given one only [for an owner who may be outside its group](bugs/group-publisher-shuts-out-owner.md).
 
 ## A chmod just before a deletion
 

@@ -15,7 +15,7 @@ So estimates failed syncs that fitted, and versions and saved bytes went while t
 | How do separate processes take turns? | On a tight disk a job holds all its remaining blocks in one file, or none. The disk is the account, whatever the users and containers. | Locks on the mount point. Containers see different ones, and two members of one fleet could wait for each other. |
 | What about deleted files that a node has open for deltas? | The node closes them when a sync lacks room. | Waiting out their minute. In the seeded test that held up a sync for 57 seconds. |
 | How is a command's failure told from a full disk? | The free room is watched while it runs. "No space left" in its output widens the margin to a tenth of the disk, and at least 128 MiB. | Those words alone, since they may be about another disk, and every version would go. |
-| What becomes of a failed `--prepare`'s files? | A note lists what was there before the run. The rest is deleted right after a full disk, and otherwise set aside before the next run. | Always setting them aside, which would use up each bit of room that is freed. Clearing all but the `--local` files, since a version that is fetched again may hold a user's files. |
+| What becomes of a failed `--prepare`'s files? | A note lists what was there before the run. The rest is set aside before the next run, unless [it is known to be the command's](who-made-a-file.md) after a full disk. | Always setting them aside, which would use up each bit of room that is freed. Clearing all but the `--local` files, since a version that is fetched again may hold a user's files. |
 | What if a release can never fit? | A lower bound of its need is held to an upper bound of what could be freed, and no version goes. | Deleting them all first. |
 
 **What failed.** At first a jam was broken by exactly the bytes that the winner lacked, and only from a sync that had failed. The records then did not fit, the loser was mostly waiting and not failed,
@@ -31,5 +31,4 @@ and the two took turns at failing for 35 seconds. The winner now counts its reco
 **What is left.** Two `get`s of 60 MB began together on ext4 with room for 100 MB. With files of 2 MB, one finished in 8 trials of 8, against 1 of 4 before. With files of 100 kB it was 3 of 8, against 1 of 4.
 There the loser takes the disk to its last block, and a write of the winner then fails although it has given back room for it. That needs writes that go into the held blocks themselves.
 A command that is refused a reservation gets no room if it does not say so, or if over a tenth of the disk is free.
-A hook that runs again still meets its own unfinished files, since in a version in use they cannot be told from a job's.
 Between separate processes no inodes are held, and nothing under a quota or on a disk that cannot reserve blocks. One process never deletes another's versions.

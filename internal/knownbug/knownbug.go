@@ -41,6 +41,7 @@ var notBugs = map[string]kind{
 	"open-file-cache-fits-index":        assumption("A1"),
 	"passing-refusal-hides-seal":        assumption("A1"),
 	"cut-list-hides-new-files":          assumption("A1"),
+	"unseen-power-cut-hides-edit":       assumption("A1"),
 	"paused-upload-is-copied":           assumption("A2"),
 	"liars-move-in-mid-night":           assumption("A3"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
@@ -63,6 +64,7 @@ var notBugs = map[string]kind{
 	"united-copy-is-rebought":      limit,
 	"stale-peer-fails-alone":       limit,
 	"tree-absent-without-exchange": limit,
+	"unseen-output-holds-room":     limit,
 
 	"moved-link-dangles-current":  safeStop,
 	"mapped-file-is-taken-away":   safeStop,

@@ -1,0 +1,13 @@
+# A power cut on a disk inside the source hid an edit
+
+**Showed.** An ext4 disk inside the source kept a write, lost its ctime, and was mounted again. `get` from the path and from a running `mete vault` kept the old bytes, and so did `mete seal --reuse`.
+
+**Found by.** A model, from reading the code. It was then played on real processes.
+
+**Cause.** Only the mount of the top disk counted, since one ID for all disks made a tree cost a whole read whenever one had been away.
+
+**Fix.** Each fact, and each hash of the vault's, records the mount of its file's own disk. The disk is found by `stat`, since a name may lead through a link.
+
+**Cost.** A source with such a disk takes one more `stat` for each file in each sync. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
+
+**Tests.** `TestAChangeTimeProvesAFileOnlyWithinOneMount`, `TestAFileGoesByTheMountOfItsOwnDisk` and `TestAVersionOutlastsAMountOnlyWithItsBytes`.
