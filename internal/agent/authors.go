@@ -55,8 +55,9 @@ func (r *commandRun) watch(ctx context.Context, pid int, start time.Time, log *s
 	)
 	for pause := time.Duration(0); backoff.Sleep(ctx, pause) == nil; {
 		began := time.Now()
-		for path, info := range guard.WrittenBelow(pid, r.before.Out) {
-			if id := (fileID{info.ID, info.Born}); info.Born >= start.UnixNano() && !r.written[id] {
+		for path, inode := range guard.WrittenBelow(pid, r.before.Out) {
+			info, _ := disk.OS.Stat(path)
+			if id := (fileID{info.ID, info.Born}); info.ID == inode && info.Born >= start.UnixNano() && !r.written[id] {
 				r.written[id] = true
 				log.Debug("the command is writing a file", "path", path)
 			}

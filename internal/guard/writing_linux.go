@@ -7,12 +7,10 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-
-	"mete/internal/disk"
 )
 
-// WrittenBelow returns the files that the descendants of a process now have open for writing, by path. It keeps to the paths that have a prefix.
-func WrittenBelow(root int, prefix string) map[string]disk.Info {
+// WrittenBelow returns the inodes of the files that the descendants of a process now have open for writing, by path. It keeps to the paths that have a prefix.
+func WrittenBelow(root int, prefix string) map[string]uint64 {
 	self := strconv.Itoa(os.Getpid())
 	if seen, _ := os.Readlink("/proc/self"); seen != self { // the numbers are another namespace's
 		return nil
@@ -34,7 +32,7 @@ func WrittenBelow(root int, prefix string) map[string]disk.Info {
 }
 
 // Written is WrittenBelow for all the processes that this one may look into.
-func Written(prefix string) map[string]disk.Info {
+func Written(prefix string) map[string]uint64 {
 	tree, _ := ProcessTree()
 	return writtenBy(slices.Concat(slices.Collect(maps.Values(tree))...), prefix)
 }
@@ -53,12 +51,17 @@ func childrenOf(pid int) (children []int) {
 }
 
 func namesIn(folder string) []string {
-	names, _ := disk.OS.ReadDir(folder) // the process may have ended
+	f, err := os.Open(folder)
+	if err != nil { // the process may have ended
+		return nil
+	}
+	defer f.Close()
+	names, _ := f.Readdirnames(-1)
 	return names
 }
 
-func writtenBy(pids []int, prefix string) map[string]disk.Info {
-	found := map[string]disk.Info{}
+func writtenBy(pids []int, prefix string) map[string]uint64 {
+	found := map[string]uint64{}
 	for _, pid := range pids {
 		fds := "/proc/" + strconv.Itoa(pid) + "/fd/"
 		for _, fd := range namesIn(fds) {
@@ -71,8 +74,8 @@ func writtenBy(pids []int, prefix string) map[string]disk.Info {
 			if syscall.Stat(fds+fd, &before) != nil || syscall.Lstat(fds+fd, &link) != nil || link.Mode&syscall.S_IWUSR == 0 {
 				continue
 			}
-			if info, err := disk.OS.Stat(path); err == nil && syscall.Stat(fds+fd, &after) == nil && info.ID == before.Ino && info.ID == after.Ino {
-				found[path] = info
+			if syscall.Stat(fds+fd, &after) == nil && after.Ino == before.Ino && after.Dev == before.Dev {
+				found[path] = after.Ino
 			}
 		}
 	}

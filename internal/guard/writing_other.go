@@ -2,10 +2,8 @@
 
 package guard
 
-import "mete/internal/disk"
-
 // WrittenBelow finds nothing where there is no /proc.
-func WrittenBelow(int, string) map[string]disk.Info { return nil }
+func WrittenBelow(int, string) map[string]uint64 { return nil }
 
 // Written finds nothing where there is no /proc.
-func Written(string) map[string]disk.Info { return nil }
+func Written(string) map[string]uint64 { return nil }
