@@ -37,7 +37,6 @@ These were judged from their journal entries and tests, and no mend was tried. E
 |---|---|
 | new-roster-strands-last-followers | A done message that endorses the data and not the job. |
 | purged-cache-still-fails-fleet, early-checksums-stick | The number of the try in what is signed, and agreement on it. |
-| mirrors-mtimes-split-fleet | A claim that names its mirror, so that it can vote and yet convict nobody. |
 | slow-roster-holds-member | Word of who has finished a job that the hearer cannot yet name. `Done` has the fields, but a node hangs up on one about another job. |
 | A follower that exits while all members are down counts as down (no test) | Perhaps nothing: `mete-goodbye` could go to other followers. Where members may lie, a roll cannot be handed on at all. |
 

@@ -3,7 +3,6 @@ package fleettest
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"mete/internal/event"
-	"mete/internal/knownbug"
 )
 
 // These tests are about which peers work together, where each sees the vault in its own way.
@@ -89,27 +87,18 @@ func serveMirrors(f *Fleet, first, others []byte) {
 	})
 }
 
-func TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie(t *testing.T) {
+func TestAHashJoinsMirrorsWithOtherMtimes(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		data := Chunks(300, "ref")
 		serveMirrors(f, data, data)
-		getOwn(f, onePath, hashFlag(data), "--faults=byzantine")
-		f.Peers[0].Await(`"mismatch".*--seal`)
-		f.Peers[0].Await(DoneEvent + `|"waiting".*seem to be gone`)
-		var split error
-		if f.Peers[0].Count(DoneEvent) == 0 {
-			split = errors.New("a peer with the fleet's hash and the same bytes waits")
-		}
-		for _, flags := range [][]string{nil, {"--ignore-etags"}} {
-			for _, p := range f.Peers {
-				p.Stop()
-				p.Out += "-new"
-			}
+		for _, flags := range [][]string{{"--faults=byzantine"}, nil, {"--ignore-etags"}} {
 			getOwn(f, onePath, append(flags, hashFlag(data))...)
 			f.Peers.AwaitDone()
 			f.Peers.AwaitExit(0)
+			for _, p := range f.Peers {
+				p.Out += "-new"
+			}
 		}
-		knownbug.Expect(f.T, "mirrors-mtimes-split-fleet", split)
 	})
 }
 

@@ -1,6 +1,9 @@
 package job
 
 import (
+	"crypto/sha256"
+	"fmt"
+
 	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
@@ -11,11 +14,14 @@ import (
 // need no hash in a later job. Nodes that differ only in their ETags move to the united job, whose name has the hashes instead.
 // See journal/bugs/mirrors-mtimes-split-fleet.md.
 
-// MayUnite reports whether AnyVersion may be set: a hash judges every byte, and nobody can be convicted of a mirror's lag.
+// MayUnite reports whether AnyVersion may be set: a hash judges every byte that comes from a peer.
 func (s *Spec) MayUnite() bool {
 	unjudged := func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() || f.Timed }
-	return !s.Declaration.Byzantine && len(s.SealPages) == 0 && !s.Files.ContainsFunc(unjudged)
+	return (!s.Declaration.Byzantine || s.Rule == Checksum || s.Rule == Crash) && len(s.SealPages) == 0 && !s.Files.ContainsFunc(unjudged)
 }
+
+// Accuses reports whether a member's wrong word shows that it lies. In a united job its mirror may only be behind.
+func (s *Spec) Accuses() bool { return !s.AnyVersion }
 
 func (s *Spec) versionOf(f *dataset.File) string {
 	if s.AnyVersion {
@@ -39,6 +45,15 @@ func (j *Job) SharesUnitedJob(other wire.Terms) (shares, united bool) {
 	tag, only := j.OtherVersions(other)
 	shares = only && !j.AnyVersion && other[termUnited] != "" && other[termUnited] == j.unitedVersions()
 	return shares, shares && tag == j.unitedVersions()
+}
+
+// RingSeed decides which members stay for each other. It is the same for all mirrors and for their united job,
+// or a member could leave without a word to a partner that it had only in another of those.
+func (j *Job) RingSeed() dataset.Hash {
+	if _, drawn := j.Drawn(); drawn || j.unitedVersions() == "" {
+		return j.Orders()
+	}
+	return sha256.Sum256(fmt.Appendf(nil, "ring %x %s", j.Roster, j.unitedVersions()))
 }
 
 // Mirror names the ETags that this node sees, in a united job. In any other job all nodes see the same, and it is 0.

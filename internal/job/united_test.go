@@ -24,3 +24,21 @@ func TestAJobIsUnitedOnlyWithItsOwnHashes(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersOfAllMirrorsHaveTheSamePartners(t *testing.T) {
+	t.Parallel()
+	seeds := map[dataset.Hash]bool{}
+	for _, version := range []string{"1", "2"} {
+		for _, united := range []bool{false, true} {
+			file := dataset.File{Size: 1, Version: version, Checksum: dataset.NewChecksum(dataset.SHA256, strings.Repeat("a", 64))}
+			j, err := New(Spec{Peers: 60, ChunkSize: 1, Rule: Crash, Declaration: Declaration{Beta: 0.3, Risk: 1e-9}, Files: dataset.ListOf([]dataset.File{file}), AnyVersion: united})
+			if err != nil {
+				t.Fatal(err)
+			}
+			seeds[j.RingSeed()] = true
+		}
+	}
+	if len(seeds) != 1 {
+		t.Errorf("two mirrors and their united job have %d rings", len(seeds))
+	}
+}

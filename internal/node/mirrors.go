@@ -2,22 +2,91 @@ package node
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/fleet"
 	"mete/internal/mesh"
+	"mete/internal/protocol/step"
 )
+
+// kin are the nodes met in other jobs that share this one's united job, and whether each was in that already. All followers count as step.Follower.
+type kin map[int]bool
+
+func (n *Node) meetKin(peer int, united bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.kin == nil {
+		n.kin = kin{}
+	}
+	n.kin[peer] = n.kin[peer] || united
+}
+
+// members counts them, and those of them that have moved.
+func (k kin) members() (all, moved int) {
+	for peer, united := range k {
+		if peer == step.Follower {
+			continue
+		} else if all++; united {
+			moved++
+		}
+	}
+	return all, moved
+}
 
 // ShouldUnite reports whether this node should move to the job that leaves out its files' versions. It does if another node has
 // moved there, or if it has met a reader of another mirror and cannot otherwise finish or exit.
+//
+// Liars can say that they have moved, and the readers of a mirror that is behind would vote for old bytes. So where peers may lie, a node
+// leaves its job only if more members are elsewhere than the job can do without, or once it has finished and no others need it.
 func (n *Node) ShouldUnite() bool {
-	if n.metUnited.Load() || !n.metMirror.Load() {
-		return n.metUnited.Load()
+	n.mu.Lock()
+	met := maps.Clone(n.kin)
+	n.mu.Unlock()
+	if len(met) == 0 {
+		return false
 	}
 	s := n.Status()
-	return s.Deserted || s.Complete && n.cfg.Linger != Forever && n.memberApart.Load()
+	apart, moved := met.members()
+	called := moved > 0 || met[step.Follower] || s.Complete && n.cfg.Linger != Forever && n.memberApart.Load()
+	switch {
+	case !n.job.Declaration.Byzantine:
+		return called || s.Deserted
+	case !s.Complete:
+		return s.Waiting != "" && apart > n.job.Faulty && (s.Deserted || moved > 0)
+	case n.cfg.Follows():
+		return moved > n.job.Liars
+	}
+	owed := n.Debts()
+	others := slices.DeleteFunc(owed.Members, func(peer int) bool { _, apart := met[peer]; return apart })
+	if called {
+		n.greet(others)
+	}
+	return called && !owed.Followers && len(others) == 0
+}
+
+// greet now and then calls those of some members that have no link, to learn their jobs. A finished node would not otherwise meet them all.
+func (n *Node) greet(members []int) {
+	const every = 30 * time.Second
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopping || time.Since(n.greeted) < every {
+		return
+	}
+	n.greeted = time.Now()
+	linked := map[int]bool{}
+	for _, l := range n.links {
+		linked[l.Peer] = true
+	}
+	for _, peer := range members {
+		if !linked[peer] {
+			n.mesh.Dial(peer)
+		}
+	}
 }
 
 // VersionsWorthJoining counts the jobs that this node has met which differ from its own only in their files' versions.

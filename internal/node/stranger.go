@@ -31,11 +31,10 @@ func (n *Node) stranger(e step.Stranger) {
 			n.memberApart.Store(true)
 		}
 		if shares, united := n.job.SharesUnitedJob(e.Hello.Terms); shares {
-			n.metMirror.Store(true)
-			n.metUnited.CompareAndSwap(false, united)
+			n.meetKin(e.Peer, united)
 			reason += ". The two have the same hashes, and join up by those if either has to wait for the other"
 		} else if !n.job.AnyVersion {
-			reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or --faults crash and a hash for every file"
+			reason += ". If the two read mirrors that have the same bytes under other ETags or times, give all peers --seal, or a hash for every file"
 		}
 	}
 	n.loans.metOther.Store(true)

@@ -52,8 +52,24 @@ any fleet which drops `--checksums` reads its copy again. Moving at the first me
 
 **Cost.** A mirror that is behind, at the same sizes, can now cost the fleet a second read of those files. Its own readers may fail the hash, where they used to wait.
 
-**Still open** where liars are declared, since a lagging mirror's readers would be convicted. With no hashes the case is [a limit](../limits-audited.md), and so is united-copy-is-rebought.
+**Third fix,** where peers may lie. The united job accuses nobody, since a signer's mirror may be behind. Inside the core such a reader is a misled peer, which the fleet outvotes and which still gets an exact copy.
+The care went into who may start the move, since a greeting can be a lie.
+
+| Rule for the move | Why not |
+|---|---|
+| The crash rule: follow any node that has moved | One liar could have every conviction hidden, or draw a straggler away from the members that hold its done messages. |
+| Always name the job by its hashes, with the mirror in each claim | A liar would name a mirror of its own, and never be convicted. Every hashed copy would be tied to its hash. |
+| Move when stalled, and more than ℓ members are elsewhere | If `--liars` is below `--beta`, a lagging mirror with between ℓ and f readers could draw early members away, and outvote a fleet that used to finish without it. |
+| Move when stalled, and more than f are elsewhere; or when finished, and only such members are owed | Chosen. With at most f readers elsewhere, the rest finish first and then move to serve them. |
+
+A finished member of a fleet of 60 had not greeted all its partners, and so never learnt that they were elsewhere. It now calls them.
+That fleet also showed an older bug, under the crash rule too. Each mirror's job had its own ring of partners, so a member left without a word to one that then waited for it in the united job. All those jobs now have one ring.
+
+**Costs.** Real liars are not reported in a united job. In one run each, fleets of 4 to 60 read 1.5 to 4.2 copies. If more than ℓ members of a united job read a mirror that is behind, nodes fail or wait, where all used to wait; a rerun finishes once it has caught up.
+A liar can have a finished agent move once in each release, which ties that copy to its hashes. The readers of a small mirror wait while a partner of the finished members is down, and all wait if at most f are elsewhere and the rest are too few.
+
+With no hashes the case is [a limit](../limits-audited.md), and so is united-copy-is-rebought.
 
 **Tests,** in internal/fleettest: `TestAnyFleetFinishesOnMirrorsWithOtherMtimes` has the new cases, and `TestAMirrorThatIsBehindFailsNoReaderOfAnotherInTheUnitedJob` fails without the rule for second tries.
-`TestMirrorsWithOtherMtimesShareAJob` asked that the first job of each peer be the same. `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` replaces it: under the crash rule every peer must finish and exit with no flag,
-and with liars it is expected to fail. The other tests of the first fix are unchanged.
+`TestMirrorsWithOtherMtimesShareAJob` asked that the first job of each peer be the same. `TestAHashJoinsMirrorsWithOtherMtimes` replaces it: every peer must finish and exit, with liars or without.
+The third fix also has `TestAHashJoinsMirrorsAmongLiarsAndConvictsNoReader`, `TestNoMoreMembersThanMayLieMoveNoPeerThatIsStillNeeded`, and `TestReadersOfAllMirrorsHaveTheSamePartners` in internal/job.

@@ -16,7 +16,7 @@ type ring struct {
 }
 
 func newRing(j *job.Job) ring {
-	r := ring{place: order.Shuffle(j.Orders(), "partners", j.Peers)}
+	r := ring{place: order.Shuffle(j.RingSeed(), "partners", j.Peers)}
 	if j.Rule != job.Direct { // where nobody takes anything from others
 		r.reach = reachOf(j.Peers, j.Faulty, j.Declaration.Risk)
 	}

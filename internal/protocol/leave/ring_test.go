@@ -19,7 +19,11 @@ func TestPartnersAreMutualAndEnough(t *testing.T) {
 		{200, 60, 0, 62},      // more than can be faulty
 		{40, 39, 0, 39},
 	} {
-		j := &job.Job{Spec: job.Spec{Peers: c.members, Rule: job.Crash, Declaration: job.Declaration{Risk: c.risk}}, Faulty: c.faulty}
+		j, err := job.New(job.Spec{Peers: c.members, ChunkSize: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: c.risk}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		j.Faulty = c.faulty
 		r := newRing(j)
 		for member := range min(c.members, 50) {
 			partners := r.partnersOf(member)
