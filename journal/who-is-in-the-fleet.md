@@ -65,4 +65,4 @@ With no liars, that is the earlier rule.
 
 A node that is stopped more than a second after all the others has nobody to tell. If they return and it does not, they cannot tell it from one that crashed, so it is down for 25 hours.
 
-A crashed node is forgotten if every node that has it on its roll is lost without handing that on: killed, stopped with no node left running, or a member of a fleet where members may lie.
+A crashed node was forgotten if every node that had it on its roll was lost without handing that on. Rolls are now [handed on while nodes run](rolls-that-outlast-crashes.md).

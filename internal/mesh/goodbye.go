@@ -4,6 +4,8 @@ package mesh
 // nodes that stay, which are its heirs. An heir does the same in its turn, so a roll lasts for as long as any node runs.
 //
 // All nodes try heirs in the same order. The copies of an entry therefore gather on a few nodes, and do not multiply with each restart.
+//
+// A roster's follower has only goodbyes on its roll, and members for heirs. If those are down as it leaves, other followers keep its roll for them.
 
 import (
 	"cmp"
@@ -24,7 +26,7 @@ import (
 
 const (
 	// Under goodbyeProtocol the caller sends a line with its secrets, its own last, and the callee answers with a receipt.
-	// If that is accepted, the caller may send its roll, which gets another.
+	// The line is empty if the caller stays. If that is accepted, the caller may send its roll, which gets another.
 	goodbyeProtocol = "mete-goodbye"
 
 	witnesses  = 8   // nodes that are told a goodbye, beside the holders
@@ -44,7 +46,7 @@ var errDeparting = errors.New("the callee is leaving too")
 // A liar could otherwise make honest members vouch for nodes that it has invented.
 func (h *Host) TrustMembers(honest func() bool) { h.enrolment.trusts.Store(&honest) }
 
-// sharesRolls reports whether this Host, under an identity, exchanges rolls with the node that has an index in the roster.
+// sharesRolls reports whether this Host, under an identity, believes the whole roll of the node that has an index in the roster.
 func (h *Host) sharesRolls(id *fleet.Identity, other int) bool {
 	honest := h.enrolment.trusts.Load()
 	return id.HasSeats() || id.Self != fleet.NoMember && other != fleet.NoMember && honest != nil && (*honest)()
@@ -66,13 +68,20 @@ func (h *Host) answerGoodbye(_ context.Context, from Remote, conn net.Conn) {
 		return
 	}
 	for _, other := range h.allHosts() {
-		if from.Index == fleet.NoMember && (other == h && from.Route != Ambiguous || other.roll.has(TokenOf(secrets[len(secrets)-1]))) {
+		if from.Index == fleet.NoMember && len(secrets) > 0 && (other == h && from.Route != Ambiguous || other.roll.has(TokenOf(secrets[len(secrets)-1]))) {
 			other.roll.addGoodbyes(secrets, conn)
 		}
 	}
 	conn.Write([]byte{h.receipt()}) // a caller that has gone needs no answer
-	if self, open := h.introduction(""); !open || !h.sharesRolls(self.id, from.Index) || from.Route == Ambiguous || from.Route == Unnamed {
+	self, open := h.introduction("")
+	if !open || from.Route == Ambiguous || from.Route == Unnamed {
 		return
+	}
+	inherit := h.roll.inherit
+	if !h.sharesRolls(self.id, from.Index) {
+		if inherit = h.roll.inheritGoodbyes; from.Index != fleet.NoMember { // which must look for other heirs
+			return
+		}
 	}
 	if entries, err := ReadRoll(conn); err == nil {
 		for e := range entries {
@@ -80,7 +89,7 @@ func (h *Host) answerGoodbye(_ context.Context, from Remote, conn net.Conn) {
 				delete(entries, e)
 			}
 		}
-		h.roll.inherit(entries, meetingOn(conn).From)
+		inherit(entries, meetingOn(conn).From)
 		conn.Write([]byte{h.receipt()}) // likewise
 	}
 }
@@ -133,12 +142,23 @@ func (h *Host) leaveFleet() {
 		}
 		calls.Go(func() { h.sayGoodbye(ctx, self, secrets, holders) })
 	}
-	if now, open := h.introduction(""); open {
-		calls.Go(func() { h.handOn(ctx, now, secrets) })
-	} else if self.id != nil {
-		calls.Go(func() { h.handOn(ctx, self, secrets) })
+	now, open := h.introduction("")
+	if !open {
+		now = self
 	}
+	if now.id == nil || h.RollVersion() == "" {
+		return
+	}
+	all := h.possibleHeirs(ctx, now)
+	if followsRoster(now.id) {
+		for _, address := range h.Known(mostTried) {
+			all = append(all, At(address))
+		}
+	}
+	h.handOn(ctx, now, secrets, all)
 }
+
+func followsRoster(id *fleet.Identity) bool { return id.Self == fleet.NoMember && !id.HasSeats() }
 
 // sayGoodbye tells the nodes that have this one on their rolls. 'mete status' reads every roll, so one that hears it is enough.
 // Some others are told too, in case a holder misses it and the rest are then killed.
@@ -162,17 +182,15 @@ func (h *Host) sayGoodbye(ctx context.Context, self introduction, secrets []stri
 	calls.Wait()
 }
 
-// handOn offers the roll to one node after another, until enough have taken it. It makes more calls at once as they fail or hang.
-func (h *Host) handOn(ctx context.Context, self introduction, secrets []string) {
-	if !h.sharesRolls(self.id, self.id.Self) || h.RollVersion() == "" {
-		return
-	}
+// handOn offers the roll to one node after another, until enough have taken it, and reports whether any has.
+// It makes more calls at once as they fail or hang.
+func (h *Host) handOn(ctx context.Context, self introduction, secrets []string, rest []Target) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := sync.OnceFunc(func() { time.AfterFunc(goodbyeGrace, cancel) })
 	widen := time.NewTicker(widenEvery)
 	defer widen.Stop()
-	rest, outcomes := h.possibleHeirs(ctx, self), make(chan error)
+	outcomes := make(chan error)
 	for running, width, taken := 0, heirs, 0; ; {
 		for ; len(rest) > 0 && running < min(width, mostAtOnce) && taken < heirs && ctx.Err() == nil; rest, running = rest[1:], running+1 {
 			go func(to Target) {
@@ -183,7 +201,7 @@ func (h *Host) handOn(ctx context.Context, self introduction, secrets []string) 
 			}(rest[0])
 		}
 		if running == 0 {
-			return
+			return taken > 0
 		}
 		select {
 		case <-widen.C:
@@ -201,8 +219,13 @@ func (h *Host) handOn(ctx context.Context, self introduction, secrets []string) 
 }
 
 // possibleHeirs returns the other members, or with no roster the nodes that this one knows of, in the order that all nodes share.
+// A roster's followers are too many to call the same members, and hand on nothing that could multiply.
 func (h *Host) possibleHeirs(ctx context.Context, self introduction) (all []Target) {
-	if !self.id.HasSeats() {
+	if followsRoster(self.id) {
+		return h.candidates(ctx, self, maphash.MakeSeed())
+	} else if !h.sharesRolls(self.id, self.id.Self) {
+		return nil
+	} else if !self.id.HasSeats() {
 		for peer := range self.id.Members() {
 			if peer != self.id.Self {
 				all = append(all, Member(peer))
@@ -228,7 +251,7 @@ func (h *Host) possibleHeirs(ctx context.Context, self introduction) (all []Targ
 	return all[:min(len(all), mostAsked)]
 }
 
-// callToLeave says goodbye to one node, and goes on with then if that node stays.
+// callToLeave reveals some secrets to one node, and goes on with then if that node stays.
 func (h *Host) callToLeave(ctx context.Context, self introduction, to Target, secrets []string, then func(*tls.Conn) error) error {
 	call := NewCall(self.id, to, goodbyeProtocol)
 	call.job = self.job

@@ -55,13 +55,13 @@ func readWords(from Remote, conn net.Conn) (words []string, ok bool) {
 	if from.Viewer || from.Index != fleet.NoMember {
 		return nil, false
 	}
-	return readLine(conn)
+	words, ok = readLine(conn)
+	return words, ok && len(words) > 0
 }
 
 func readLine(conn net.Conn) (words []string, ok bool) {
 	line, err := bufio.NewReader(io.LimitReader(conn, 2*wire.MaxAddress)).ReadString('\n')
-	words = strings.Fields(line)
-	return words, err == nil && len(words) > 0
+	return strings.Fields(line), err == nil
 }
 
 // answerIntroduction is the Service for introduceProtocol.

@@ -5,7 +5,8 @@ package mesh
 //
 // Each run of a node has a secret, and introduces itself with the hash of that, which is its token. Its goodbye is the secret.
 // So any node can pass a goodbye on, and none can forge one. An agent keeps the secret in its folder, and after a crash
-// its next run says goodbye for the last. A node that leaves hands its roll on; see goodbye.go.
+// its next run says goodbye for the last. A node hands its roll on while it runs, and when it leaves;
+// see spread.go and goodbye.go.
 
 import (
 	"bufio"
@@ -34,6 +35,12 @@ const (
 
 	// EnrolledFor is how long a silent node stays on a roll. That outlasts the shipped alerts, and reaches the next night's wait.
 	EnrolledFor = 25 * time.Hour
+
+	// GoodbyeSlack covers the doubt in the ages on a roll. A run that is heard from later than this after its goodbye
+	// has not left: a copy of its folder has spoken for it.
+	GoodbyeSlack = time.Minute
+	// ageDoubt is how far apart two runs in one seat must have been heard from, for hearsay to show which came later.
+	ageDoubt = 2 * textLife
 
 	maxSecrets   = 4  // in one call
 	maxToken     = 32 // bytes, of a secret too
@@ -78,6 +85,18 @@ type roll struct {
 	changes int    // counts the entries that have come and gone
 	text    []byte // the last answer, until the next change
 	written time.Time
+	grown   chan struct{} // is full if there is an entry that has yet to be offered to the heirs
+
+	inherited time.Time // when another node last offered its own
+}
+
+// changed follows the entry of something new. The lock is held.
+func (r *roll) changed() {
+	r.changes, r.text = r.changes+1, nil
+	select {
+	case r.grown <- struct{}{}:
+	default:
+	}
 }
 
 // put keeps the later of two introductions and the earlier of two goodbyes, and reports whether the entry is new. The lock is held.
@@ -89,9 +108,6 @@ func (r *roll) put(e RollEntry, m Meeting) bool {
 	if !known || m.At.After(last.At) == (e.Secret == "") {
 		r.entries[e] = m
 	}
-	if !known {
-		r.changes, r.text = r.changes+1, nil
-	}
 	return !known
 }
 
@@ -102,6 +118,7 @@ func (r *roll) add(e RollEntry, m Meeting) {
 	if !r.put(e, m) {
 		return
 	}
+	r.changed()
 	token := TokenOf(e.Secret)
 	maps.DeleteFunc(r.entries, func(old RollEntry, met Meeting) bool {
 		ended := old.Secret == "" && (old.Token == token || old.Address == e.Address && old.Seat() == e.Seat())
@@ -112,21 +129,34 @@ func (r *roll) add(e RollEntry, m Meeting) {
 	}
 }
 
-// inherit adds the whole roll of a node that leaves. The entries keep their ages. If there are too many, the oldest goodbyes go first.
+// inherit adds another node's roll. The entries keep their ages. If there are too many, the oldest goodbyes go first.
 func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.inherited = time.Now()
+	var added []RollEntry
 	for e, at := range entries {
-		r.put(e, Meeting{At: at, From: from})
+		// Each hop makes an entry a little younger, so one that goes to and fro between two heirs would never expire.
+		last, known := r.entries[e]
+		if (!known || at.Sub(last.At).Abs() > GoodbyeSlack) && r.put(e, Meeting{At: at, From: from}) {
+			added = append(added, e)
+		}
 	}
 	r.expire()
-	goodbyes := map[string]time.Time{} // by token
+	goodbyes, latest := map[string]time.Time{}, map[Run]time.Time{} // by token, and by seat
 	for e, m := range r.entries {
 		if e.Secret != "" {
 			goodbyes[TokenOf(e.Secret)] = m.At
+		} else if m.At.After(latest[e.Seat()]) {
+			latest[e.Seat()] = m.At
 		}
 	}
-	maps.DeleteFunc(r.entries, func(e RollEntry, m Meeting) bool { return !m.At.After(goodbyes[e.Token]) })
+	maps.DeleteFunc(r.entries, func(e RollEntry, m Meeting) bool {
+		return e.Secret == "" && (!m.At.After(goodbyes[e.Token].Add(GoodbyeSlack)) || m.At.Add(ageDoubt).Before(latest[e.Seat()]))
+	})
+	if slices.ContainsFunc(added, func(e RollEntry) bool { return !r.entries[e].At.IsZero() }) {
+		r.changed()
+	}
 	if len(r.entries) > MaxDirectory {
 		byWorth := slices.SortedFunc(maps.Keys(r.entries), func(a, b RollEntry) int {
 			return cmp.Or(min(len(a.Secret), 1)-min(len(b.Secret), 1), r.entries[b].At.Compare(r.entries[a].At))
@@ -135,6 +165,15 @@ func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
 			delete(r.entries, e)
 		}
 	}
+}
+
+// inheritGoodbyes is inherit for the roll of a node that may lie. Only a goodbye proves itself, and none may push out another entry.
+func (r *roll) inheritGoodbyes(entries map[RollEntry]time.Time, from string) {
+	r.mu.Lock()
+	room := MaxDirectory/2 - len(r.entries)
+	r.mu.Unlock()
+	maps.DeleteFunc(entries, func(e RollEntry, _ time.Time) bool { return e.Secret == "" || len(entries) > room })
+	r.inherit(entries, from)
 }
 
 // addresses returns those of the runs that have not said goodbye.
@@ -252,7 +291,7 @@ type enrolment struct {
 	mu      sync.Mutex
 	earlier []string // the secrets of earlier runs, until enough nodes have been told them
 	self    introduction
-	holders []Target // that were sent an introduction, the latest first
+	holders []Target // that were sent an introduction, the latest first. Members are numbered by the roster of self
 }
 
 func (e *enrolment) init() { e.secret, e.turn = rand.Text(), make(chan struct{}, 1) }
@@ -263,8 +302,27 @@ func (h *Host) Token() string { return TokenOf(h.enrolment.secret) }
 func (e *enrolment) sentTo(to Target, self introduction) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	others := slices.DeleteFunc(e.holders, func(old Target) bool { return old == to })
+	others := slices.DeleteFunc(renumber(e.holders, e.self.id, self.id), func(old Target) bool { return old == to })
 	e.self, e.holders = self, append([]Target{to}, others[:min(len(others), mostTried-1)]...)
+}
+
+// renumber gives the members among some targets their indexes under another identity's roster, and leaves out those that are not on it.
+func renumber(targets []Target, from, to *fleet.Identity) (kept []Target) {
+	if from == to {
+		return targets
+	}
+	for _, target := range targets {
+		if target.Peer == fleet.NoMember {
+			kept = append(kept, target)
+			continue
+		}
+		for peer := range to.Members() {
+			if to.Peer(peer).Name == from.Peer(target.Peer).Name {
+				kept = append(kept, Member(peer))
+			}
+		}
+	}
+	return kept
 }
 
 // told notes that enough nodes have the goodbyes of these earlier runs.
@@ -307,7 +365,8 @@ func (h *Host) SaveRoll() SavedRoll {
 func (h *Host) RestoreRoll(saved SavedRoll) {
 	h.roll.mu.Lock()
 	heard := h.roll.entries
-	h.roll.entries, h.roll.changes, h.roll.text = maps.Clone(saved.Entries), h.roll.changes+1, nil
+	h.roll.entries = maps.Clone(saved.Entries)
+	h.roll.changed()
 	h.roll.mu.Unlock()
 	for e, m := range heard {
 		h.roll.add(e, m)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/fleet"
+	"mete/internal/knownbug"
 	"mete/internal/mesh"
 	"mete/internal/testsize"
 )
@@ -49,6 +52,149 @@ func TestACrashedNodeStaysDownWhileAllOthersAreReplaced(t *testing.T) {
 		time.Sleep(mesh.EnrolledFor)
 		if v := c.watcher().Refresh(c.Context()); v.Nodes.Down > 0 {
 			c.Errorf("a day later, status says %s", v.Nodes.text())
+		}
+	})
+}
+
+// holds reports whether a Host has the run with a token on its roll.
+func holds(h *mesh.Host, token string) bool {
+	for e := range h.SaveRoll().Entries {
+		if e.Token == token {
+			return true
+		}
+	}
+	return false
+}
+
+func TestACrashedNodeStaysDownWhileAllThatKnewItCrashInTurn(t *testing.T) {
+	for _, members := range []int{0, 12} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			inTown(t, members, func(c *town) {
+				const nodes = 12
+				hosts := c.members
+				for _, m := range hosts {
+					m.TrustMembers(func() bool { return true })
+				}
+				followers := c.followers(nodes+1-members, time.Second)
+				crashed := followers[nodes-members]
+				if crashed.Close(); members == 0 {
+					hosts = followers[:nodes]
+				}
+				for i := range hosts {
+					acquaint(hosts[i], nodes-members)
+				}
+				for i := range hosts { // each returns with an empty disk
+					time.Sleep(11 * time.Minute)
+					hosts[i].Close()
+					if name := fmt.Sprint("f", i); members == 0 {
+						hosts[i] = c.host(name, must(c.access(name).Identity(c.roster, nil)))
+						acquaint(hosts[i], nodes)
+						c.introduce(hosts[i])
+					} else {
+						hosts[i] = c.member(c.roster.Peers[i].Name)
+						hosts[i].TrustMembers(func() bool { return true })
+					}
+				}
+				c.expect(c.watcher(), Standings{Current: nodes, Down: 1})
+			})
+		})
+	}
+}
+
+func TestACrashedNodeStaysDownWhenAllThatKnowItAreLostTogether(t *testing.T) {
+	inTown(t, 5, func(c *town) {
+		crashed := c.followers(1, time.Second)[0]
+		crashed.Close()
+		for i, m := range c.members {
+			if holds(m, crashed.Token()) {
+				m.Close()
+				c.member(c.roster.Peers[i].Name)
+			}
+		}
+		var broken error
+		if c.watcher().Refresh(c.Context()).Nodes.Down == 0 {
+			broken = errors.New("status has forgotten it")
+		}
+		knownbug.Expect(c, "lost-witnesses-hide-crash", broken)
+	})
+}
+
+// whileMembersAreDown stops the members, and after a while brings them back with their rolls.
+func (c *town) whileMembersAreDown(while func()) {
+	var saved []mesh.SavedRoll
+	for _, m := range c.members {
+		saved = append(saved, m.SaveRoll())
+		m.Close()
+	}
+	while()
+	time.Sleep(10 * time.Minute)
+	for i, roll := range saved {
+		c.member(c.roster.Peers[i].Name).RestoreRoll(roll)
+	}
+	time.Sleep(3 * time.Minute)
+}
+
+func TestFollowersKeepGoodbyesForMembersThatAreDown(t *testing.T) {
+	inTown(t, 5, func(c *town) {
+		hosts := c.followers(8, time.Second)
+		for _, h := range hosts {
+			acquaint(h, len(hosts))
+		}
+		c.whileMembersAreDown(func() {
+			hosts[1].Close()
+			for _, h := range hosts[2:] {
+				h.Leave()
+				h.Close()
+			}
+		})
+		c.expect(c.watcher(), Standings{Current: 6, Down: 1})
+	})
+}
+
+func TestAGoodbyeReachesItsHoldersAfterAMemberIsRemoved(t *testing.T) {
+	inTown(t, 4, func(c *town) {
+		follower, whole := c.followers(1, time.Second)[0], c.roster
+		c.roster = must(fleet.NewRoster(whole.Seed, whole.Peers[1:]))
+		c.roster.Trust = whole.Trust
+		must(0, follower.Stay(must(c.access("f0").Identity(c.roster, nil))))
+		c.introduce(follower)
+		follower.Leave()
+		for _, m := range c.members[1:] {
+			if holds(m, follower.Token()) {
+				c.Error("a member still expects the follower")
+			}
+		}
+	})
+}
+
+func TestANodeThatIsStoppedAfterAllOthersIsNotDown(t *testing.T) {
+	inTown(t, 3, func(c *town) {
+		last := c.followers(1, time.Second)[0]
+		c.whileMembersAreDown(func() {
+			last.Leave()
+			last.Close()
+		})
+		var broken error
+		if c.watcher().Refresh(c.Context()).Nodes.Down > 0 {
+			broken = errors.New("nobody has heard its goodbye")
+		}
+		knownbug.Expect(c, "unheard-goodbye-counts-as-down", broken)
+	})
+}
+
+func TestAMemberTakesOnlyGoodbyesFromAFollower(t *testing.T) {
+	inTown(t, 3, func(c *town) {
+		liar, now := c.followers(1, time.Second)[0], mesh.Meeting{At: time.Now()}
+		entries := map[mesh.RollEntry]mesh.Meeting{{Run: mesh.Run{Name: "ghost#1", Address: "ghost:1", Token: "ghost"}}: now}
+		for i := range mesh.MaxDirectory - 1 {
+			entries[mesh.RollEntry{Secret: fmt.Sprint(i)}] = now
+		}
+		liar.RestoreRoll(mesh.SavedRoll{Entries: entries})
+		time.Sleep(time.Minute)
+		for _, m := range c.members {
+			if taken := len(m.SaveRoll().Entries); holds(m, "ghost") || !holds(m, liar.Token()) || taken > mesh.MaxDirectory/2 {
+				c.Errorf("a member has %d entries, and the ghost: %v", taken, holds(m, "ghost"))
+			}
 		}
 	})
 }

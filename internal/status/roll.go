@@ -18,13 +18,8 @@ import (
 	"mete/internal/mesh"
 )
 
-const (
-	// goodbyeSlack covers the doubt in the ages on a roll. A run that is heard from later than this after its goodbye
-	// has not left: a copy of its folder has spoken for it.
-	goodbyeSlack = time.Minute
-	// shownAfterLeaving is how long a get that was done and has said goodbye stays on the page.
-	shownAfterLeaving = time.Hour
-)
+// shownAfterLeaving is how long a get that was done and has said goodbye stays on the page.
+const shownAfterLeaving = time.Hour
 
 var errDisplaced = errors.New("another node answers at its address")
 
@@ -213,7 +208,7 @@ func (w *Watcher) dropLeavers(runs map[mesh.Run]sighting, liars int) {
 		f := w.followers[run.Address]
 		isMember := f != nil && f.name == "" && f.answered.After(s.at) // it has been put on the roster since
 		replaced := isMember || s.at.Before(latest[run.Seat()]) || trusted.ShutsOut(run.Seat().Name, run.Issuer)
-		if !replaced && (!said || s.at.After(at.Add(goodbyeSlack))) {
+		if !replaced && (!said || s.at.After(at.Add(mesh.GoodbyeSlack))) {
 			continue
 		}
 		delete(runs, run)

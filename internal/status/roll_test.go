@@ -47,10 +47,14 @@ func inTown(t *testing.T, members int, test func(*town)) {
 		}
 		c.report.Done, c.report.Agent, c.report.Job.Roster, c.report.Job.Byzantine = true, true, short(c.roster.ID()), members > 0
 		for _, p := range c.roster.Peers {
-			c.members = append(c.members, c.host(p.Name, must(fleet.NewIdentity(c.roster, must(fleet.LoadKey(fleet.KeyPath(dir, p.Name)))))))
+			c.members = append(c.members, c.member(p.Name))
 		}
 		test(c)
 	})
+}
+
+func (c *town) member(name string) *mesh.Host {
+	return c.host(name, must(fleet.NewIdentity(c.roster, must(fleet.LoadKey(fleet.KeyPath(c.dir, name))))))
 }
 
 func (c *town) access(name string) *fleet.Access {
@@ -132,23 +136,39 @@ func TestANodeThatFallsSilentIsDownForADayAndOneThatSaysGoodbyeIsNot(t *testing.
 
 func TestAnEarlierRunStaysReplacedWhenTheNodeOfJoinIsLost(t *testing.T) {
 	inTown(t, 0, func(c *town) {
-		hosts := c.followers(8, time.Second)
+		hosts := c.followers(8, time.Second/4)
 		last := hosts[7]
 		for i := range 7 { // as links would
 			last.Met(fmt.Sprintf("f%d:1", i), "")
 		}
-		c.introduce(last)
+		ctx, stop := context.WithTimeout(c.Context(), time.Second/10) // which is too short for a roll to be handed on
+		defer stop()
+		last.Introduce(ctx, "")
+		var holders []int
+		for i := 1; i < 7; i++ {
+			if holds(hosts[i], last.Token()) {
+				holders = append(holders, i)
+			}
+		}
+		if len(holders) == 0 {
+			c.Fatal("only the node of --join has heard of it")
+		}
 		saved := last.SaveRoll()
 		last.Close()
 		next := c.host("moved", must(c.access("moved").Identity(c.roster, nil)))
 		next.RestoreRoll(saved)
 		c.introduce(next)
 		hosts[0].Close()
-		for i := 1; i < 7; i++ {
-			for e := range hosts[i].SaveRoll().Entries {
-				if e.Token == last.Token() {
-					c.Errorf("f%d still expects the earlier run", i)
-				}
+		for _, i := range holders {
+			if holds(hosts[i], last.Token()) {
+				c.Errorf("f%d still expects the earlier run", i)
+			}
+		}
+		w := must(NewWatcher(c.roster, nil, Options{Access: c.access("operator"), Join: []string{"f1:1"}, Transport: c.net.Machine("operator")}))
+		defer w.Close()
+		for _, p := range w.Refresh(c.Context()).Peers {
+			if p.Address == "f7:1" {
+				c.Errorf("status shows the earlier run as %s", p.State)
 			}
 		}
 	})

@@ -1,0 +1,27 @@
+# Rolls that outlast crashes
+
+## The problem
+
+[A roll](who-is-in-the-fleet.md) moved only when its holder left in order. Machines that vanish, as spot instances and pods do, took what they knew with them, and `mete status` [forgot a crashed node](bugs/lost-witnesses-hide-crash.md).
+A roster's follower told only members of its exit, so [one that left while they were down](bugs/unheard-goodbye-counts-as-down.md) stayed down.
+
+## The rule
+
+A node offers its roll to its heirs a few seconds after the roll has grown, and again now and then (mesh/spread.go). From a node that it may not believe, the callee takes only goodbyes, which prove themselves.
+So one call serves both bugs: a follower's roll has only goodbyes, and its heirs are members, or other followers as it leaves.
+
+| Option | Outcome |
+|---|---|
+| Every node keeps every entry | Not built. `status` reads each roll, which would be about 100 MB among 800 nodes. |
+| Hand on only silent entries | Not built. An entry looks silent only after minutes, and a rack fails at once. |
+| Offer an unchanged roll every five minutes | Built. A day of 24 nodes took 20 s to test, nearly all in handshakes. |
+| Every ten minutes for heirs, and every two hours for the rest | Chosen. That day takes 6 s. |
+| Members that may lie hand on introductions | Not built. One liar could make honest members vouch for nodes that it has invented, unless each entry had a signature and a chain of up to 8 kB. |
+
+Two things had to change with it. An entry's age shrinks by up to a second at each hop, so a known entry's time now moves only by more than a minute. And a later run in a seat now ends an earlier one among inherited entries too.
+
+## What it cost
+
+- **Calls.** Three for each change of a node's roll, at most once in 2.5 s. An idle heir makes three in ten minutes. A roster's follower makes three more as it exits.
+- **Time.** If the members refuse and other followers hang, a follower's exit takes up to 3 s longer.
+- **Protocol.** The first line of `mete-goodbye` may be empty, and a follower may send a roll.
