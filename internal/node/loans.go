@@ -214,12 +214,23 @@ func (l *loans) Take(piece int, data []byte) bool {
 }
 
 // stayForBorrowers returns once nobody borrows from this node or waits for its list of files, or it has stayed for long enough.
+// Those that waited then join the job, so the core must agree again that this node may leave.
 func (l *loans) stayForBorrowers() {
-	for began := time.Now(); (l.lender.Busy() || l.cfg.Sought != nil && l.cfg.Sought()) && time.Since(began) < longestLending; {
+	for began, wasSought := time.Now(), false; time.Since(began) < longestLending; {
+		sought := l.cfg.Sought != nil && l.cfg.Sought()
+		if wasSought = wasSought || sought; !sought && !l.lender.Busy() && !(wasSought && l.isNeeded()) {
+			return
+		}
 		select {
 		case <-l.ctx.Done():
 			return
 		case <-time.After(step.TickEvery):
 		}
 	}
+}
+
+func (l *loans) isNeeded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.core.MayLeave() && l.core.Status().Complete
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 	"os"
+	"strings"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -78,15 +79,24 @@ func (s Shelf) create(name state.Name, flags int) *Body {
 }
 
 // draft returns an empty Body that no other writer shares. A run that is about to take over an output may want the same section as the one that has it.
-func (s Shelf) draft(id dataset.Hash) *Body { return s.create(draftName(id), os.O_EXCL) }
+func (s Shelf) draft(id dataset.Hash) *Body {
+	return s.create(Name(id)+state.Name("-"+rand.Text()[:8]+disk.TempSuffix), os.O_EXCL)
+}
 
-func draftName(id dataset.Hash) state.Name {
-	return Name(id) + state.Name("-"+rand.Text()[:8]+disk.TempSuffix)
+// received returns the paths of the files in which searches have received a part of a section.
+func (s Shelf) received(id dataset.Hash) (paths []string) {
+	names, _ := s.folder.FS.ReadDir(s.folder.Dir) // a part that is not found is received again
+	for _, name := range names {
+		if strings.HasPrefix(name, string(Name(id))+receivedInfix) {
+			paths = append(paths, s.folder.Path(state.Name(name)))
+		}
+	}
+	return paths
 }
 
 // dropParts removes what was bought or received of a section that is now kept whole.
 func (s Shelf) dropParts(id dataset.Hash) {
-	for _, suffix := range []state.Name{boughtSuffix, receivedSuffix} {
-		_ = s.folder.FS.Remove(s.folder.Path(Name(id) + suffix)) // or else it is swept later
+	for _, path := range append(s.received(id), s.folder.Path(Name(id)+boughtSuffix)) {
+		_ = s.folder.FS.Remove(path) // or else it is swept later
 	}
 }

@@ -30,7 +30,7 @@ const (
 	mostQueues, queuesEach, queueLength = 256, 8, 256
 	// queueLife is how long a queue outlasts its latest caller.
 	queueLife = 10 * time.Minute
-	// returnsWithin is how long a caller that was turned away may take to call again, and one that has been served to begin its job.
+	// returnsWithin is how long a caller may take to call again, or once it has been served to begin its job.
 	returnsWithin = 10 * time.Second
 )
 
@@ -45,16 +45,18 @@ type Exchange struct {
 	searches []*search
 	calls    []*call
 	queues   []*queue // the one that was last used comes last
-	// soughtUntil is put off by each caller that is turned away, and until it passes by each that is served.
-	soughtUntil time.Time
 }
 
-// Sought reports whether nodes that this one has kept waiting for a section may still be on their way to the job.
-// They are in no job yet, so nothing else makes a node stay for them.
+// Sought reports whether a node that has asked for a section which this one has may still be on its way to the job.
+// It is in no job yet, and on no roster, so nothing else makes this node stay for it.
 func (x *Exchange) Sought() bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return time.Now().Before(x.soughtUntil)
+	return slices.ContainsFunc(x.host.Expected(), func(id dataset.Hash) bool {
+		b := x.peek(id)
+		if b != nil {
+			b.Close()
+		}
+		return b != nil
+	})
 }
 
 // A Place says where a node stands in its fleet.
@@ -98,6 +100,9 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 	r, err := readRequest(bufio.NewReaderSize(conn, 64))
 	if err != nil {
 		return
+	}
+	if from.Index == fleet.NoMember {
+		defer x.host.Expect(from.Name, r.Section, returnsWithin)()
 	}
 	ctx, end := context.WithCancel(ctx)
 	defer end()
@@ -153,7 +158,7 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 	out := bufio.NewWriterSize(stream, 32<<10)
 	out.Write(appendFixed([]byte{byte(sending)}, rest)) // Flush reports a failure
 	if _, err := io.Copy(out, io.NewSectionReader(body, rest.Offset, rest.Size-rest.Offset)); err == nil && out.Flush() == nil {
-		conn.Close() // in good order, before the end of ctx cuts it
+		<-ctx.Done() // the caller hangs up once it has read all, which its own limit on bandwidth may make much later
 	}
 }
 
@@ -190,7 +195,6 @@ func (x *Exchange) admit(c *call, why purpose) bool {
 		}
 	}
 	if alike >= most && served == nil {
-		x.soughtUntil = time.Now().Add(returnsWithin)
 		return false
 	} else if alike >= most {
 		served.end()
@@ -204,9 +208,6 @@ func (x *Exchange) dismiss(c *call) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.calls = slices.DeleteFunc(x.calls, func(other *call) bool { return other == c })
-	if now := time.Now(); now.Before(x.soughtUntil) {
-		x.soughtUntil = now.Add(returnsWithin)
-	}
 }
 
 // A queue has the nodes of one circle that have asked this one for a section, in order.

@@ -3,13 +3,18 @@ package sections
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"mete/internal/mesh"
+	"mete/internal/state"
 	"mete/internal/throttle"
 )
 
@@ -40,25 +45,47 @@ type receiver struct {
 	shunned    []mesh.Target
 }
 
-// receivedSuffix names what has come of a section when its search was stopped. The size of the whole follows those bytes.
-const receivedSuffix = "-received"
+// receivedInfix is in the name of a file that has what has come of a section. The size of the whole follows it.
+// Each search has a file of its own, which stays if the search is stopped or killed.
+const receivedInfix = "-received-"
 
-// init takes over what an earlier search has received. None of that is durable or trusted: the hash judges the whole.
+// init takes over the most that an earlier search has received. None of that is durable or trusted: the hash judges the whole.
+// It is copied, since a run that is about to give way may still be writing to it.
 func (r *receiver) init(shelf Shelf, section Section, limit *throttle.Throttle) {
 	r.shelf, r.section, r.turn, r.fairBytes = shelf, section, make(chan struct{}, 1), min(section.Size/fairShare, int64(limit.Within(fairTime/2)))
-	name, folder := draftName(section.ID), shelf.folder
-	if folder.FS.Rename(folder.Path(Name(section.ID)+receivedSuffix), folder.Path(name)) != nil {
-		return
-	}
-	var size [8]byte
-	if r.body = shelf.create(name, 0); r.body.file != nil {
-		if end, err := r.body.file.Size(); err == nil && end > int64(len(size)) {
-			r.have = end - int64(len(size))
-			_, _ = r.body.file.ReadAt(size[:], r.have) // no sender has a size of zero
-			r.size = int64(binary.BigEndian.Uint64(size[:]))
+	paths := shelf.received(section.ID)
+	for _, path := range paths {
+		var size int64
+		_, _ = fmt.Sscanf(path[strings.LastIndex(path, receivedInfix):], receivedInfix+"%d", &size) // no sender has a size of zero
+		if file, err := shelf.folder.FS.OpenFile(path, os.O_RDONLY); err == nil {
+			if have, err := file.Size(); err == nil && r.have < have && have <= size && r.plausible(size) {
+				r.resume(io.NewSectionReader(file, 0, have), size)
+			}
+			file.Close()
 		}
 	}
-	r.senders = []mesh.Target{mesh.At("")} // who takes the blame for a wrong beginning
+	for _, path := range paths {
+		_ = shelf.folder.FS.Remove(path) // or else it goes when the section is complete
+	}
+}
+
+func (r *receiver) resume(beginning io.Reader, size int64) {
+	r.begin(size)
+	r.size, r.senders = size, []mesh.Target{mesh.At("")} // who takes the blame for a wrong beginning
+	buf := make([]byte, 32<<10)
+	for n, _ := beginning.Read(buf); n > 0; n, _ = beginning.Read(buf) { // what cannot be read is received again
+		r.body.write(buf[:n], r.have)
+		r.have += int64(n)
+	}
+}
+
+// plausible reports whether the section may have this size, as another node has zipped it.
+func (r *receiver) plausible(size int64) bool { return size > 0 && size <= 2*r.section.Size+1024 }
+
+func (r *receiver) begin(size int64) {
+	r.startOver()
+	r.body = r.shelf.create(Name(r.section.ID)+state.Name(fmt.Sprint(receivedInfix, size, "-", rand.Text()[:8])), os.O_EXCL)
+	r.body.size = size
 }
 
 func (r *receiver) held() (size, have int64) {
@@ -123,13 +150,12 @@ func (r *receiver) take(ctx context.Context, sender mesh.Target, head *bufio.Rea
 		return err
 	}
 	size, have := r.held()
-	if sent.Size <= 0 || sent.Size > 2*r.section.Size+1024 || sent.Offset < 0 || sent.Offset > 0 && (sent.Size != size || sent.Offset > have) {
+	if !r.plausible(sent.Size) || sent.Offset < 0 || sent.Offset > 0 && (sent.Size != size || sent.Offset > have) {
 		return ErrDamaged
 	} else if sent.Offset == 0 {
-		r.startOver()
-		r.body = r.shelf.draft(r.section.ID)
+		r.begin(sent.Size)
 	}
-	r.body.size, r.senders = sent.Size, append(r.senders, sender)
+	r.senders = append(r.senders, sender)
 	r.change(func() { r.size, r.have, r.fairFrom = sent.Size, sent.Offset, sent.Offset })
 	buf := make([]byte, 32<<10)
 	for have = sent.Offset; have < sent.Size; {
@@ -174,11 +200,8 @@ func (r *receiver) end() *Body {
 	if r.whole {
 		return r.body
 	}
-	if b := r.body; b != nil && r.have > 0 {
-		b.write(binary.BigEndian.AppendUint64(nil, uint64(r.size)), r.have)
-		if folder := r.shelf.folder; b.onDisk() && b.file.Truncate(r.have+8) == nil {
-			_ = folder.FS.Rename(b.path, folder.Path(Name(r.section.ID)+receivedSuffix)) // or else the next search begins anew
-		}
+	if r.have > 0 && r.body.onDisk() {
+		r.body.discard = nil
 	}
 	r.startOver()
 	return nil

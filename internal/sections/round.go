@@ -98,6 +98,18 @@ func (r *round) referred() []mesh.Target {
 	return slices.Clone(r.heard)
 }
 
+// lastAnswered returns the meeting point of the widest circle so far.
+func (r *round) lastAnswered() (point mesh.Target, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, v := range slices.Backward(r.visits) {
+		if v.outcome == answered {
+			return v.point, true
+		}
+	}
+	return point, false
+}
+
 // askCircle visits a circle's meeting points in order, until enough have answered. It calls none that has yet to answer an earlier call.
 func (s *search) askCircle(ctx context.Context, c circle) {
 	r := &s.round

@@ -123,6 +123,7 @@ func (s *search) run(ctx context.Context, ask func(context.Context), buy func(co
 		close(alone)
 	})
 	s.calls.Go(func() { s.poll(asking) })
+	s.calls.Go(func() { s.remind(asking) })
 	due := time.Now().Add(s.patience())
 	patience := time.NewTimer(time.Until(due))
 	defer patience.Stop()
@@ -187,6 +188,16 @@ func (s *search) poll(ctx context.Context) {
 			list := lists[rand.IntN(len(lists))]
 			to := list[rand.IntN(len(list))]
 			s.calls.Go(func() { _, _, _ = s.ask(ctx, 4*farSilence, to, requestHead{Purpose: polling}) }) // the next poll goes elsewhere
+		}
+	}
+}
+
+// remind keeps a node of --join aware of this one, so that it does not finish and leave meanwhile; see Exchange.Sought.
+// A roster's members are reminded by the polls, and a node that sends the section by that call.
+func (s *search) remind(ctx context.Context) {
+	for len(s.join) > 0 && backoff.Sleep(ctx, returnsWithin/2) == nil {
+		if point, ok := s.round.lastAnswered(); ok && s.receiver.needsSender() {
+			s.calls.Go(func() { _, _, _ = s.ask(ctx, returnsWithin, point, requestHead{Purpose: polling}) }) // the next may do better
 		}
 	}
 }

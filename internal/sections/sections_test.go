@@ -427,7 +427,7 @@ func TestANodeThatMayNotBuyWaitsForOneThatDoes(t *testing.T) {
 }
 
 func TestATransferResumes(t *testing.T) {
-	for name, spoil := range map[string]bool{"after a stop": false, "unless the disk has spoilt it": true} {
+	for name, c := range map[string]struct{ kill, spoil bool }{"after a stop": {}, "after a kill": {kill: true}, "unless the disk has spoilt it": {spoil: true}} {
 		t.Run(name, func(t *testing.T) {
 			faketime.Test(t, func(t *testing.T) {
 				s := newSite(t)
@@ -440,18 +440,23 @@ func TestATransferResumes(t *testing.T) {
 				})
 				ctx, stop := context.WithTimeout(t.Context(), firstPoll/2)
 				defer stop()
+				killed := s.output() // has what a kill in mid-transfer leaves
+				time.AfterFunc(firstPoll/4, func() { must(0, os.CopyFS(filepath.Join(killed, "state"), os.DirFS(state.Dir(n.out)))) })
 				if _, err := n.Get(ctx, n.shelf, s.section, s.read, nil); err == nil {
 					t.Fatal("it has finished")
+				} else if c.kill {
+					must(0, errors.Join(os.RemoveAll(state.Dir(n.out)), os.Rename(filepath.Join(killed, "state"), state.Dir(n.out))))
 				}
 				// The sender's beginning is now wrong, so only a node that goes on from its own can do without the vault.
 				content := slices.Concat(make([]byte, 1000), s.content()[1000:])
-				if path := (Name(s.section.ID) + receivedSuffix).In(state.Dir(n.out)); spoil {
+				if c.spoil {
+					path := n.shelf.received(s.section.ID)[0]
 					content = s.content()
 					os.WriteFile(path, slices.Concat([]byte("rot"), must(os.ReadFile(path))[3:]), 0o600)
 				}
 				sender.shelf.Put(s.section.ID, content)
 				sender.host.Handle(Protocol, sender.answer)
-				s.expect(s.get(0, n), time.Second, map[bool]int64{true: 1}[spoil])
+				s.expect(s.get(0, n), time.Second, map[bool]int64{true: 1}[c.spoil])
 			})
 		})
 	}
@@ -533,7 +538,7 @@ func TestADiskThatTakesNothingStopsNothing(t *testing.T) {
 func TestAResumedTransferEndsOnADiskThatRefusesWrites(t *testing.T) {
 	s := newSite(t)
 	out := s.output()
-	if err := os.WriteFile((Name(s.section.ID) + receivedSuffix).In(state.Dir(out)), s.content()[:1000], 0o600); err != nil {
+	if err := os.WriteFile((Name(s.section.ID) + state.Name(fmt.Sprint(receivedInfix, s.section.Size))).In(state.Dir(out)), s.content()[:1000], 0o600); err != nil {
 		t.Fatal(err)
 	}
 	var r receiver
@@ -542,27 +547,6 @@ func TestAResumedTransferEndsOnADiskThatRefusesWrites(t *testing.T) {
 	if r.end() != nil {
 		t.Error("a part has passed for the whole")
 	}
-}
-
-func TestANodeIsSoughtOnlyAfterItHasTurnedACallerAway(t *testing.T) {
-	faketime.Test(t, func(t *testing.T) {
-		var x Exchange
-		served := &call{}
-		for x.admit(served, polling); ; {
-			if x.Sought() {
-				t.Fatal("it is sought, though it serves every caller")
-			} else if !x.admit(&call{}, polling) {
-				break
-			}
-		}
-		time.Sleep(returnsWithin / 2)
-		x.dismiss(served)
-		for _, want := range []bool{true, false} {
-			if time.Sleep(returnsWithin * 3 / 4); x.Sought() != want {
-				t.Errorf("Sought should be %v", want)
-			}
-		}
-	})
 }
 
 func TestADamagedSectionIsNotKept(t *testing.T) {
