@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -186,7 +188,8 @@ type releaseSource struct {
 	Reader
 	name string
 
-	release atomic.Pointer[Release] // nil until it has been found
+	release  atomic.Pointer[Release] // nil until it has been found
+	complete sync.Map                // has the Key of each object that the vault has said to be of its full size
 }
 
 func (s *releaseSource) find(ctx context.Context) (*Release, error) {
@@ -220,8 +223,11 @@ func (s *releaseSource) Open(ctx context.Context, f dataset.File, off, n int64) 
 		return nil, backend.Mark(err, backend.ErrNotSent)
 	}
 	answer, err := s.Vault.Open(ctx, dataset.File{Name: string(at.Key), Size: at.Key.Size()}, at.Offset+off, n)
-	if showsLoss(err, at.Offset+off >= at.Key.Size()) {
+	pastEnd := at.Offset+off >= at.Key.Size()
+	if showsLoss(err, pastEnd) {
 		return nil, lostObject{f.Name, at.Key, err}
+	} else if pastEnd && errors.Is(err, source.ErrChanged) && s.isCutShort(ctx, at.Key, err) {
+		return nil, lostObject{f.Name, at.Key, backend.ErrNotSent} // it has no byte there to bill
 	} else if err != nil {
 		return nil, err
 	}
@@ -236,6 +242,23 @@ func showsLoss(err error, pastEnd bool) bool {
 		return backend.RefusedWith(err, http.StatusNotFound) || backend.RefusedWith(err, http.StatusGone)
 	}
 	return errors.Is(err, source.ErrChanged) || source.Absent(err)
+}
+
+// isCutShort follows the refusal of a read past an object's end. Most servers state the size in that, and the others are asked once.
+func (s *releaseSource) isCutShort(ctx context.Context, key Key, refusal error) bool {
+	if r, ok := errors.AsType[*backend.Refusal](refusal); ok {
+		if size, err := strconv.ParseInt(strings.TrimPrefix(r.Range, "bytes */"), 10, 64); err == nil && size >= key.Size() {
+			return false
+		}
+	}
+	if _, whole := s.complete.Load(key); whole {
+		return false
+	}
+	f, err := s.Vault.Stat(ctx, string(key))
+	if err == nil && f.Size >= key.Size() {
+		s.complete.Store(key, true)
+	}
+	return err == nil && f.Size < key.Size()
 }
 
 // A lostObject is ErrNoRelease. It hides that its cause is a source.ErrChanged, since no upload is under way that could be waited for.

@@ -10,6 +10,6 @@
 A peer used to ask only if it had seen another exit. About one fleet in ten showed that the readers can fail before they have met anybody, so a peer also asks once it has been deserted for a minute.
 That costs a node which waits for late peers up to one request a second, once for each file that it lacks.
 
-**Left.** Over HTTP that question cannot show that an object has been cut short. Only the peers that read such an object fail.
+**An object that is cut short** gives the same refusal as a sound one, so at first only its readers failed. The refusal states the object's size, which now counts. If it states none, or too small a one, one `HEAD` for the object decides.
 
 **Test.** `TestEveryGetStopsIfItsReleaseHasLostAnObject` in internal/fleettest/nightly.

@@ -105,6 +105,16 @@ func TestALenderRepairsARottenPieceThatABorrowerAsksFor(t *testing.T) {
 }
 
 func TestEveryGetStopsIfItsReleaseHasLostAnObject(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(path string) error{
+		"removed": os.Remove, "cut short": func(path string) error { return os.Truncate(path, 3) },
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+	} {
+		t.Run(name, func(t *testing.T) { loseObject(t, damage) })
+	}
+}
+
+func loseObject(t *testing.T, damage func(path string) error) {
 	Run(t, 6, func(f *Fleet) {
 		const text = "the lost file"
 		r := releaser{Fleet: f}
@@ -113,7 +123,7 @@ func TestEveryGetStopsIfItsReleaseHasLostAnObject(t *testing.T) {
 		r.publish("B", "A")
 		f.Must(filepath.WalkDir(r.repository(), func(path string, _ fs.DirEntry, err error) error {
 			if stored, _ := os.ReadFile(path); strings.Contains(string(stored), text) {
-				return os.Remove(path)
+				return damage(path)
 			}
 			return err
 		}))

@@ -17,6 +17,7 @@ type Refusal struct {
 	Fatal      error    // nil if the refusal may pass
 	Awaits     string   // what must happen before a refusal passes, if the operator may have to see to that
 	At         *url.URL // where any redirects ended, if a web server refused
+	Range      string   // the Content-Range, in which a refusal of a range may state the file's size
 }
 
 // statusCalledOff is how MinIO ends the requests that are under way when it is stopped.
@@ -24,7 +25,7 @@ const statusCalledOff = 499
 
 // Refused classifies an answer that has an error status.
 func Refused(resp *http.Response) *Refusal {
-	r := &Refusal{Status: resp.StatusCode, RetryAfter: retryAfter(resp)}
+	r := &Refusal{Status: resp.StatusCode, RetryAfter: retryAfter(resp), Range: resp.Header.Get("Content-Range")}
 	if r.Throttled = QuotaWait(resp) > 0; r.Throttled { // even if its status is 403
 		r.Awaits = fmt.Sprintf("its allowance of requests is used up for %v", r.RetryAfter.Round(time.Second))
 		return r
