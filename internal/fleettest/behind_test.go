@@ -1,7 +1,6 @@
 package fleettest
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"mete/internal/fleet"
-	"mete/internal/knownbug"
 )
 
 // These tests are about nodes that move to a new seal or roster later than their fleet.
@@ -94,12 +92,7 @@ func TestAFinishedMemberThatGetsTheNewRosterLateStillExits(t *testing.T) {
 func TestAFinishedMemberThatGetsTheNewRosterAfterItsFleetHasLeftExits(t *testing.T) {
 	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
 		delayRoster(f, early, late, 12*time.Minute, "--linger", "1m")
-		var broken error
-		if !Until(early[0].Exited) {
-			broken = errors.New("it stays for members that it never saw finish")
-			early[0].Await(`(?s)"members":5.*stays for .*--linger`)
-		}
-		knownbug.Expect(f, "slow-roster-holds-member", broken)
+		early[0].AwaitExit(0)
 	})
 }
 

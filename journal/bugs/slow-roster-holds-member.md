@@ -10,6 +10,7 @@
 
 **Cost.** A member that does go on to other data, before a new roster or seal comes, holds its partners for those minutes.
 
-**A limit,** for [these reasons](../leaving-limits.md). If the roster comes only once the others have left, the member waits without end, and names `--linger`.
+**A second fix.** If the roster came only once the others had left, the member waited without end. But until they leave they keep calling it about the new job. They now add the farewells of its partners to those calls,
+and it keeps each member's last list (leave/ahead.go). Once it is on that job it checks them, and they count as hearsay. No message changed. A restart in between loses the lists, and the member is then like any that starts after its fleet has left.
 
-**Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before. Its twin with a delay of twelve minutes is expected to fail.
+**Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before. Its twin with a delay of twelve minutes failed before the second fix.
