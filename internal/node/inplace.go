@@ -29,7 +29,7 @@ func loadInPlaceNotes(cfg Config) *inPlaceNotes {
 
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
-	if n.inPlace == nil {
+	if n.spare.add(r.Data); n.inPlace == nil {
 		n.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.inPlace.adding.Lock()
@@ -39,10 +39,10 @@ func (n *Node) remember(r step.Record) {
 }
 
 // saveInPlaceNotes is part of each sync. A failure stops nothing, since a finished copy needs no room, and the next sync tries again.
-func (n *Node) saveInPlaceNotes() {
+func (n *Node) saveInPlaceNotes() (saved bool) {
 	g := n.inPlace
 	if g == nil {
-		return
+		return true
 	}
 	g.adding.Lock()
 	records := g.Records
@@ -50,4 +50,5 @@ func (n *Node) saveInPlaceNotes() {
 	if len(records) > g.saved && depot.WriteGuestNotes(n.cfg.Out, n.job, records) == nil {
 		g.saved = len(records)
 	}
+	return g.saved == len(records)
 }

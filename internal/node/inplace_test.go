@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/pipeline"
 	"mete/internal/protocol"
 	"mete/internal/protocol/coretest"
@@ -44,26 +42,28 @@ func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 	}
 }
 
-// A folder in the note's way stands for a disk with no room at all.
+// A folder in the note's way stands for a disk with no room for a new file.
 func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
 	p := coretest.NewStage(coretest.Config(job.Crash, 4, 1, 4)).NewPeer(0).Start()
 	l := newLoner(t)
 	cfg := l.cfg
-	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
-	n := &Node{cfg: cfg, job: cfg.Job, inPlace: loadInPlaceNotes(cfg)}
+	cfg.Job, cfg.StoredAs = p.Config.Job, &job.Job{ID: dataset.Hash{1}}
 	full := filepath.Join(state.Dir(cfg.Out), "note-"+"guest")
 	l.must(os.MkdirAll(filepath.Join(full, "x"), 0o755))
-	p.Note(1, p.Notary(1).SignFarewell(dataset.Hash{}))
-	for _, record := range p.Config.Records {
-		n.remember(step.Record{Data: record})
+	n := &Node{cfg: cfg, job: cfg.Job, inPlace: loadInPlaceNotes(cfg), spare: openSpareFarewells(cfg)}
+	hear := func(member int) {
+		before := len(p.Config.Records)
+		p.Note(member, p.Notary(member).SignFarewell(dataset.Hash{}))
+		for _, record := range p.Config.Records[before:] {
+			n.remember(step.Record{Data: record})
+		}
+		n.saveFarewells()
 	}
-	var broken error
-	if n.saveInPlaceNotes(); len(loadInPlaceNotes(cfg).Records) == 0 {
-		broken = errors.New("a run that comes after the fleet has left would lack a farewell, and stay")
+	if hear(1); len(openSpareFarewells(cfg).all()) != 1 {
+		t.Error("a run that comes after the fleet has left would lack a farewell, and stay")
 	}
 	l.must(os.RemoveAll(full))
-	if n.saveInPlaceNotes(); len(loadInPlaceNotes(cfg).Records) != 1 {
-		t.Error("the farewell is not saved once there is room")
+	if hear(2); len(loadInPlaceNotes(cfg).Records) != 2 || len(openSpareFarewells(cfg).all()) != 2 {
+		t.Error("the farewells are not in both places once there is room")
 	}
-	knownbug.Expect(t, "full-disk-loses-farewells", broken)
 }

@@ -71,7 +71,7 @@ type pipelineHost struct{ *Node }
 func (h pipelineHost) Step(e step.Event)    { h.step(e) }
 func (h pipelineHost) Stop(err error)       { h.stop(err) }
 func (h pipelineHost) Report(e event.Event) { h.report(e) }
-func (h pipelineHost) SaveNotes()           { h.saveOwnVault(); h.saveInPlaceNotes() }
+func (h pipelineHost) SaveNotes()           { h.saveOwnVault(); h.saveFarewells() }
 func (h pipelineHost) Republish()           { h.finish() }
 
 func (h pipelineHost) Repeat(chunks int, waited time.Duration) bool {
@@ -95,6 +95,7 @@ func (h pipelineHost) Done() bool {
 // OutlastsFullDisk is true for a finished copy. It has nothing left to record but what it hears
 // of other peers, and they may still need it. An agent stops all the same, so as to make room.
 func (h pipelineHost) OutlastsFullDisk() bool {
+	h.spare.save(true)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.done && h.core.Status().Complete && h.cfg.Linger != Forever

@@ -11,10 +11,12 @@ had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
 
 **Cost.** A small write twice a second, while farewells arrive.
 
-**A limit.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit. That is the known issue
-full-disk-loses-farewells, and it holds for farewells that find no room in a journal too. No mend is possible on a disk that takes no byte: the rerun then starts from the same state as a first run
-under that seed, and sees the same refusals as one whose fleet is late. That one must stay, since a member that never finished is waited for. Stopping the run instead would only take a server away.
+**On a full disk** (full-disk-loses-farewells) the note, or a journal, had no room for the last farewells, and a rerun stayed for ever. Each member's job now begins by writing a file of 160 bytes for each member, and at least one block.
+When a sync finds the disk full, the farewells and the records of waiting overwrite that file (node/farewells.go). From then on it is kept up to date, since a stale wait in it would outlast the journal's later word.
+With four real members and a full tmpfs, the rerun now exits after 31 s. Before, it still waited at 50 s for a member that it did not know to have finished.
 
-**Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix. `TestAGuestOnAFullDiskKeepsItsFarewells` is expected to fail.
+**A limit.** No mend is possible on a disk that takes no byte, as one that copies on write may. The rerun then sees the same as a run whose fleet is late, which must stay.
+
+**Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix. For the full disk, `TestAGuestOnAFullDiskKeepsItsFarewells`, which was expected to fail, and `TestASpareIsWrittenOnAFullDiskAndServesOnlyItsJob`.
 
 **Since then.** With [partners](../partners.md) the rerun names whom it waits for, and `--linger`. It is a safe stop.
