@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -16,7 +15,7 @@ func withStaleNodes(c Config, nodes int) Config {
 	return c
 }
 
-// withHeadStart has the stale nodes, which are the first, run alone until they have blamed the seal. The other nodes, and the faults, come after that.
+// withHeadStart has the stale nodes, which are the first, run alone for long enough to blame the seal, if they are several or have an overdraft. The other nodes, and the faults, come after that.
 func withHeadStart(c Config) Config {
 	const headStart = 2 * time.Minute
 	c.MisledAlone = true
@@ -49,11 +48,9 @@ func TestAPeerBehindAStaleCacheFinishesUnderASeal(t *testing.T) {
 
 func TestAStalePeerOutwaitsAFleetThatItHasYetToMeet(t *testing.T) {
 	t.Parallel()
-	r := Run(withHeadStart(withStaleNodes(Quiet(1, job.Seal, 4, 60), 1)))
-	if r.Err != nil {
-		t.Fatal(r.Err)
+	if err := noneFails(Run(withHeadStart(withStaleNodes(Quiet(1, job.Seal, 4, 60), 1)))); err != nil {
+		t.Error(err)
 	}
-	knownbug.Expect(t, "stale-peer-fails-alone", r.Peers[0].Fail)
 }
 
 func TestDrawnNightsWithStalePeersUnderASeal(t *testing.T) {
@@ -83,8 +80,8 @@ func TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet(t *testing.T) {
 	for _, down := range [][]int{nil, {3}, {1, 2, 3}} {
 		c := Quiet(1, job.Seal, 4, 60)
 		c.Files[0].Checksum, c.WrongHash, c.Brief = true, true, true
-		if len(down) > 1 { // so that its own share is wrong
-			c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}
+		if len(down) > 1 { // so that its own share is wrong. Alone, it waits unless it is told not to
+			c.Misled, c.Stale, c.Overdraft = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}, 1
 		}
 		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: down}}
 		if r := Run(c); r.Peers[0].Fail == nil {
@@ -109,6 +106,9 @@ func TestOneNodeThatBlamesASoundSealFailsNoOther(t *testing.T) {
 			c.Faults = []Fault{stall}
 			if err := noneFails(Run(withStaleNodes(c, 1))); err != nil {
 				t.Errorf("%s, seats %v: %v", stall.Kind, seats, err)
+			}
+			if !seats { // or the one member would wait for its fleet
+				c.Overdraft = 1
 			}
 			r := Run(withHeadStart(c))
 			for id, o := range r.Peers {

@@ -1,4 +1,4 @@
-# Under a seal, a peer behind a stale cache fails beside finished peers (open in part)
+# Under a seal, a peer behind a stale cache fails beside finished peers
 
 **Showed.** One of four members read other bytes under the current ETag. It blamed the seal and exited with 1. With only a SHA-256 it gets an exact copy from the others.
 
@@ -18,8 +18,10 @@ We had feared that, with no hash, the member would say `done` on the seal's word
 
 **Cost.** A wrong seal is reported later. That is a round trip in a small fleet, and one or two rounds of visits in a large one or with seats. It is 30 to 40 s where too few members are running.
 
-**Left.** stale-peer-fails-alone: a stale member still fails if it starts over 30 s before every other. A member that is run alone under a wrong seal sees just the same, and dea0d410 promised it an error.
-Two stale members can fail likewise, if the rest go away before delivering a first piece. The failure is clear, loses nothing, and fails no sound member.
+**A last fix** (stale-peer-fails-alone). A stale member still failed if it started over 30 s before every other, since one that is run alone under a wrong seal sees just the same. But no timeout may fail a member that its fleet would finish.
+It now waits and says why, unless it has `--overdraft`, or another member's report is on its record. So a member that first starts after its fleet has failed and left waits too, as it would under a sound seal.
+
+**Left.** Two stale members can fail, if the rest go away before delivering a first piece. The failure is clear, loses nothing, and fails no sound member.
 
 **Test.** `TestAPeerBehindAStaleCacheFinishesUnderASeal` failed before. `TestDrawnNightsWithStalePeersUnderASeal` draws faults around such members, and `TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet` keeps the error.
-`TestAStalePeerOutwaitsAFleetThatItHasYetToMeet` is expected to fail.
+`TestAStalePeerOutwaitsAFleetThatItHasYetToMeet` was expected to fail. The lone member of the test before it, and of `TestOneNodeThatBlamesASoundSealFailsNoOther`, now has an overdraft.
