@@ -15,7 +15,7 @@ The protocol's name may change only once between two releases. So before `mete/1
 | `mete-lend` | A request can be the word `content`, which gets no reply. |
 | `mete-thanks` | New, and empty. A borrower that has every piece releases its lenders. |
 | `mete-introduce` | The caller adds its token and the secrets of its earlier runs. The answer 2 now means that the callee is leaving. Tethers are gone. |
-| `mete-goodbye` | New. A node on no roster reveals its secret, and may hand on its roll. |
+| `mete-goodbye` | New. A node on no roster reveals its secret, and may hand on its roll. A node that stays sends an empty line in place of a secret, and a follower's roll gives only goodbyes ([why, and the cost](rolls-that-outlast-crashes.md)). |
 | `mete-roll` | New. It returns a node's roll. |
 | `mete-status` | A report gains `may_lie`, `checked`, `token` and `roll`. `met` has bare addresses. |
 | `mete-status-fresh` | The answer has the check's number. |
@@ -37,8 +37,6 @@ These were judged from their journal entries and tests, and no mend was tried. E
 |---|---|
 | new-roster-strands-last-followers | A done message that endorses the data and not the job. |
 | purged-cache-still-fails-fleet, early-checksums-stick | The number of the try in what is signed, and agreement on it. |
-| slow-roster-holds-member | Word of who has finished a job that the hearer cannot yet name. `Done` has the fields, but a node hangs up on one about another job. |
-| A follower that exits while all members are down counts as down (no test) | Perhaps nothing: `mete-goodbye` could go to other followers. Where members may lie, a roll cannot be handed on at all. |
 
 ## Open bugs that need no message
 
@@ -48,14 +46,12 @@ These were judged from their journal entries and tests, and no mend was tried. E
 | stale-peer-fails-crash-fleet | The mend is another reader in the second try. That changes the orders, which all nodes must compute alike, but no message. |
 | flip-strands-hashless-fleet | It needs a second read, which the budget decides. A peer that has signed its bad read cannot take that back in any protocol. |
 | fast-clock-stalls-fleet | Each node can judge a seed by the vault's clock. |
-| full-disk-loses-farewells, processes-share-room-and-jam, taken-room-rebuys-small-files | They are about one machine's disk. |
+| processes-share-room-and-jam, taken-room-rebuys-small-files | They are about one machine's disk. |
 | equal-files-use-up-ports, aged-file-cache-is-refused, stale-etag-defeats-cache-bypass, cache-refetches-unchanged-tree, repeat-crosses-its-answer, idle-agent-misses-closed-file | They lie between one node and the vault. |
 | long-links-delay-blame, misled-peer-crawls | A visit's time limit is the visitor's own. |
 | hostile-followers-slow-sync | Each node chooses its own neighbours. |
 | many-files-pass-memory | It is about one process. |
 | Old bytes after a power cut at the source, files lost on a full disk, a publisher that is shut out (no tests) | No peer has a part in them. |
-| Nodes wait when an object is served cut short (no test) | A waiting node could ask the repository itself, as it does for a lost object. |
-| `mete status` forgets a crashed node whose witnesses are lost (no test) | Rolls could be saved, or handed on more often by the calls that exist. |
 | A paused member did not finish, and the cases under "Seen" (no tests) | Their causes are unknown, so nothing can be said. |
 
 The bill with liars and no seal, old seeds, and stores that overwrite under one ETag were left out of this round.

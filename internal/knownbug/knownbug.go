@@ -61,8 +61,10 @@ var notBugs = map[string]kind{
 	"rollback-leaver-holds-fleet":     limit,
 	"rekey-strands-hashless-follower": limit,
 
+	"lost-witnesses-hide-crash":      limit,
+	"unheard-goodbye-counts-as-down": limit,
+
 	"united-copy-is-rebought":      limit,
-	"stale-peer-fails-alone":       limit,
 	"tree-absent-without-exchange": limit,
 	"unseen-output-holds-room":     limit,
 
