@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -56,7 +57,18 @@ var declarations = [][]string{
 type terms struct {
 	level, members, sealPiece int
 	proof                     proof
-	marked                    bool // it has hashes, and some peer may have taken bytes by those alone
+	marked                    contents // it has hashes, and some peer may have taken these by those alone
+}
+
+// contents is a set with a bit for each content, in the order in which they were put.
+type contents uint64
+
+func only(content string) contents {
+	_, nth, _ := strings.Cut(content, "#")
+	if n, err := strconv.Atoi(nth); err == nil {
+		return 1 << n
+	}
+	return 0
 }
 
 // A holding is how a peer came by a chunk that its disk has.
@@ -76,7 +88,7 @@ type holding struct {
 }
 
 // owed reports whether a run on these terms has proof of the chunk, and so must not ask the vault for it.
-func (h *holding) owed(now terms) bool {
+func (h *holding) owed(content string, now terms) bool {
 	comparable := func(was terms) bool {
 		return was.proof != ownSeal || now.proof == ownSeal && was.sealPiece == now.sealPiece
 	}
@@ -85,7 +97,7 @@ func (h *holding) owed(now terms) bool {
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
 		switch {
-		case (h.renamed || was.marked && !(h.own && comparable(h.readBy))) && now.proof == noProof:
+		case (h.renamed || was.marked&only(content) != 0 && !(h.own && comparable(h.readBy))) && now.proof == noProof:
 			return false
 		case now.level < 2 && now.proof >= vaultsSeal:
 			return !h.rotated || was.proof >= vaultsSeal && was.sealPiece == now.sealPiece
@@ -110,16 +122,16 @@ type sequence struct {
 	now   terms
 	disks map[string]map[chunkID]*holding
 	again map[string][]chunkID
-	// unversioned says that some files were last known by a seal's versions or by other names, and byHash that a run then took
+	// unversioned has the files that were last known by a seal's versions or by other names, and byHash says that a run then took
 	// them up by their hashes. Until that run is done, they are good for no run that lacks the hashes.
-	unversioned, byHash bool
+	unversioned, marked contents // see terms for the second
+	byHash              bool
 
 	// more draws rotations, stale lists, --reuse and early restarts. It is nil in the sequences that were recorded without those.
 	more *rand.Rand
 	// lent is the content that this run's --reuse folder has, and stale the one for which its list has an old hash.
 	lent, stale string
 	list        string // the last list of hashes, if the last run had it
-	marked      bool   // see terms
 	rotated     bool
 }
 
@@ -148,7 +160,7 @@ func (s *sequence) served(peer, file string, nth int64) {
 	h := s.holding(peer, id)
 	lent := id.content == s.lent && s.now.level < 2 && s.now.proof != noProof
 	// A run whose list is stale looks for the cause of the failure, and may read any chunk for that. The next is held to what was saved.
-	if s.stale == "" && (lent || h.owed(s.now) && !(s.byHash && s.now.proof != hashes)) {
+	if s.stale == "" && (lent || h.owed(id.content, s.now) && !(s.byHash && s.now.proof != hashes)) {
 		s.again[peer] = append(s.again[peer], id)
 		s.Logf("%s buys %v again: %+v", peer, id, []any{h.paid, h.readBy, h.savedBy})
 	}
@@ -208,8 +220,8 @@ func (s *sequence) rotate() {
 
 func (s *sequence) move(name, to string) {
 	s.Log("renaming", name, "to", to)
-	s.unversioned = true
 	content := s.files[name]
+	s.unversioned |= only(content)
 	s.Must(os.Rename(filepath.Join(s.Dir, DataName, name), filepath.Join(s.Dir, DataName, to)))
 	delete(s.files, name)
 	s.files[to] = content
@@ -369,12 +381,19 @@ func (s *sequence) run(first, last bool) {
 	if s.now.level == 1 && s.now.proof == noProof && s.now.members < 3 { // no quorum fits, so each reads all
 		s.now.level = 2
 	}
-	s.byHash, s.unversioned = s.byHash || s.unversioned && s.now.proof == hashes, s.unversioned || s.now.proof == ownSeal
+	var sealed contents
+	if s.now.proof == ownSeal {
+		sealed = 1<<len(s.sizes) - 1
+	}
+	s.byHash, s.unversioned = s.byHash || s.unversioned != 0 && s.now.proof == hashes, s.unversioned|sealed
 	how := ending(s.IntN(3))
 	s.Logf("run %+v, ending %d", s.now, how)
 	flags := s.flags()
-	s.marked = s.marked || s.now.proof == hashes && (s.byHash || s.lent != "")
-	if s.now.marked = s.marked && s.now.proof == hashes; s.draws(3) { // alone, a member has little or none of a seal's table
+	if s.now.proof == hashes {
+		s.marked |= s.unversioned | only(s.lent)
+		s.now.marked = s.marked
+	}
+	if s.draws(3) { // alone, a member has little or none of a seal's table
 		s.members[0].Get(flags...).Await(`"event":"start"`)
 		s.stop(s.members[0], how)
 	}
@@ -382,7 +401,7 @@ func (s *sequence) run(first, last bool) {
 	s.members.Await(`"event":"start"`)
 	if time.Sleep(time.Duration(s.IntN(9000)) * time.Millisecond); last || s.IntN(6) == 0 && s.stale == "" {
 		s.members.AwaitDone()
-		defer func() { s.byHash, s.unversioned = false, s.now.proof == ownSeal }()
+		defer func() { s.byHash, s.unversioned = false, sealed }()
 	}
 	for _, p := range s.members {
 		s.stop(p, how)
