@@ -59,9 +59,16 @@ type Borrower struct {
 	mu       sync.Mutex
 	calls    map[mesh.Target]*loan     // nil until the lender has granted it
 	used     map[mesh.Target]time.Time // when its last call ended, for each lender that may be waiting for this node
+	partings []parting                 // in the order in which to call them
 	asked    map[int]int               // by piece, how many loans wait for it
 	referred []mesh.Target             // that have yet to be called, newest last
 	gap      time.Duration
+}
+
+// A parting is the end of a call to a lender that has more to give, as when it had no slot or was slow. It waits for another call, but not for long.
+type parting struct {
+	lender mesh.Target
+	at     time.Time
 }
 
 // Bytes is how many the loans have brought.
@@ -138,7 +145,7 @@ type rota struct {
 	turn      int
 }
 
-// choose returns whom to call next. Near nodes, far ones and those that lenders have named take turns, so liars of one kind cannot hide the others.
+// choose returns whom to call next. Near nodes, far ones, those that wait for this node and those that lenders have named take turns, so liars of one kind cannot hide the others.
 // Bytes from another region cost money, so a node that is being fed seldom calls there.
 func (b *Borrower) choose(ctx context.Context, r *rota, isFed bool) (to mesh.Target, found bool) {
 	if len(r.near) == 0 || len(r.far) == 0 && !isFed {
@@ -152,13 +159,21 @@ func (b *Borrower) choose(ctx context.Context, r *rota, isFed bool) (to mesh.Tar
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for range 3 {
+	b.partings = slices.DeleteFunc(b.partings, func(p parting) bool { return time.Since(p.at) > returnWithin-drawTime })
+	var waiting []mesh.Target
+	if len(b.partings) > 0 && !isFed {
+		waiting = append(waiting, b.partings[0].lender)
+	}
+	lists := []*[]mesh.Target{&r.far, &r.near, &b.referred, &waiting}
+	for range lists {
 		r.turn++
-		list := []*[]mesh.Target{&r.far, &r.near, &b.referred}[r.turn%3]
+		list := lists[r.turn%len(lists)]
 		if len(*list) == 0 || list == &r.far && isFed && time.Since(r.calledFar) < farEvery {
 			continue
 		} else if list == &r.far {
 			r.calledFar = time.Now()
+		} else if list == &waiting {
+			b.partings = append(b.partings[1:], b.partings[0]) // the call may fail
 		}
 		to, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
 		return to, true
@@ -222,16 +237,20 @@ func (b *Borrower) borrow(ctx context.Context, table dataset.Hash, to mesh.Targe
 	l := &loan{Borrower: b, lender: to}
 	ctx, l.end = context.WithCancel(ctx)
 	defer l.end()
-	used := false
+	outcome := errRefused
 	_ = b.Host.CallStream(ctx, b.Identity, to, Protocol, table, func(conn mesh.Stream) error { // the next call goes to another node
-		err := l.run(ctx, table, conn)
-		used = err != errRefused
-		return err
+		outcome = l.run(ctx, table, conn)
+		return outcome
 	})
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if maps.DeleteFunc(b.used, func(_ mesh.Target, ended time.Time) bool { return time.Since(ended) > awaitedFor }); used {
+	if maps.DeleteFunc(b.used, func(_ mesh.Target, ended time.Time) bool { return time.Since(ended) > awaitedFor }); outcome != errRefused {
 		b.used[to] = time.Now()
+	}
+	if l.greeted {
+		if b.partings = slices.DeleteFunc(b.partings, func(p parting) bool { return p.lender == to }); l.hopeful && outcome != errFalse {
+			b.partings = append(b.partings, parting{to, time.Now()})
+		}
 	}
 	if delete(b.calls, to); l.brought.Load() > 0 {
 		b.gap = firstGap

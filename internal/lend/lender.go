@@ -37,11 +37,13 @@ const (
 	mostOpen = 2
 	// keptOpen is how long the list of a kept version's files stays in memory after its last borrower has gone.
 	keptOpen = 30 * time.Second
+	// reopenAfter is how long a kept version that could not be opened is left alone. The fault may pass.
+	reopenAfter = 5 * time.Second
 	// idleLimit ends a call on which the borrower has neither asked for anything nor taken anything.
 	idleLimit = time.Minute
 	// pause is longer than a borrower needs to call again, or to send its next request.
 	pause = 2 * time.Second
-	// returnWithin allows for a borrower to restart, or to call again after its link has broken.
+	// returnWithin allows for a borrower to restart, or to call again after its link has broken or it has found no slot.
 	returnWithin = 30 * time.Second
 )
 
@@ -201,6 +203,7 @@ func (l *Lender) admit(table, job dataset.Hash, t *turn, address string) (o *off
 	for t.of = o; !fit(append(rivals, t)); {
 		n := slices.IndexFunc(rivals, (*turn).isOver)
 		if n < 0 && !t.won {
+			l.expect(t.borrower, returnWithin)
 			return nil, later, others
 		} else if n < 0 {
 			n = len(rivals) - 1 // the latest has least to lose
@@ -255,14 +258,28 @@ func (l *Lender) copyOf(o *offer) Copy {
 				other.opened = nil
 			}
 		}
-		o.opened = sync.OnceValues(o.open)
+		o.opened = sync.OnceValues(func() (Copy, error) {
+			c, err := o.open()
+			if err == nil && TableOf(c.Job()) != o.table {
+				err = errors.New("the copy is of another release")
+			}
+			if err != nil {
+				time.AfterFunc(reopenAfter, func() {
+					l.mu.Lock()
+					defer l.mu.Unlock()
+					o.opened = nil
+				})
+			}
+			return c, err
+		})
 	}
 	open := o.opened
 	l.mu.Unlock()
-	if c, err := open(); err == nil && TableOf(c.Job()) == o.table {
-		return c
+	c, err := open()
+	if err != nil {
+		return nil
 	}
-	return nil
+	return c
 }
 
 func (l *Lender) release(o *offer, t *turn) {
@@ -335,7 +352,7 @@ func (l *Lender) serve(ctx context.Context, c Copy, t *turn, in *bufio.Reader, c
 	}
 }
 
-// noteSent follows each write of bytes. Borrowers that are turned away meanwhile need time to call again.
+// noteSent follows each write of bytes. A borrower that has said "content" may want more once it has taken them, as after a page of the table.
 func (l *Lender) noteSent() {
 	l.hasLent.Store(true)
 	l.mu.Lock()

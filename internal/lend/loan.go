@@ -34,7 +34,8 @@ const (
 )
 
 var (
-	errRefused = errors.New("the node has nothing to lend now")
+	errRefused = errors.New("the node has nothing to lend")
+	errBusy    = errors.New("the node has no slot for now")
 	errFalse   = errors.New("the lender's bytes do not match the seal")
 )
 
@@ -45,6 +46,8 @@ type loan struct {
 	end     context.CancelFunc
 	brought atomic.Int64 // bytes, of pieces that were sound
 
+	greeted  bool          // the lender has answered the greeting
+	hopeful  bool          // the lender's last word was that it has something for this node
 	answered chan struct{} // has a signal when a piece has been
 
 	own       sync.Mutex
@@ -94,6 +97,8 @@ func (l *loan) run(ctx context.Context, table dataset.Hash, conn mesh.Stream) er
 		if err != nil {
 			l.end()
 			v = later
+		} else {
+			l.hopeful = v == granted
 		}
 		if l.heard(o, v); v != granted {
 			l.finish(o, v)
@@ -127,11 +132,14 @@ func (l *loan) hear(in *bufio.Reader) error {
 			return err
 		}
 	}
-	if verdict(head[0]) != lacking {
+	if l.greeted, l.hopeful = true, verdict(head[0]) != lacking; l.hopeful {
 		l.found.Store(true)
 	}
-	if l.refer(others); verdict(head[0]) == granted {
+	switch l.refer(others); verdict(head[0]) {
+	case granted:
 		return nil
+	case later:
+		return errBusy
 	}
 	return errRefused
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/dataset"
 	"mete/internal/mesh"
 	"mete/internal/throttle"
 )
@@ -162,4 +165,52 @@ func TestASlowLenderWaitsOnlyForABorrowerThatIsUnfinished(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The borrowers know many nodes that have nothing, so most of their calls go elsewhere.
+func TestALenderIsBusyUntilEveryBorrowerThatFoundNoSlotHasFinished(t *testing.T) {
+	onSite(t, 3, func(s *site) {
+		holder, lender := s.peer(true, mesh.Network{Upload: throttle.New(throttle.Constant(5000))}), new(Lender)
+		lender.AnswerAt(holder.host)
+		defer lender.Run(holder, func() bool { return true })()
+		var borrowers []*peer
+		for range slots + 3 {
+			p := s.peer(false, mesh.Network{})
+			p.lenders, p.read, borrowers = []mesh.Target{holder.address()}, func([]byte) error { return io.EOF }, append(borrowers, p)
+			s.keepBorrowing(p)
+		}
+		time.Sleep(firstGap + rest)
+		for _, p := range borrowers {
+			p.mu.Lock()
+			p.lenders = append(slices.Repeat([]mesh.Target{mesh.At("gone:7000")}, 100), holder.address())
+			p.mu.Unlock()
+		}
+		for began := time.Now(); slices.ContainsFunc(borrowers, (*peer).NeedsLoan); time.Sleep(rest) {
+			if !lender.Busy() && slices.ContainsFunc(borrowers, func(p *peer) bool { return lacksAfter(pause, p) != nil }) {
+				s.Fatalf("the lender may leave after %v", time.Since(began))
+			}
+		}
+		if time.Sleep(pause + rest); lender.Busy() {
+			s.Error("the lender is still busy")
+		}
+	})
+}
+
+func TestAKeptReleaseIsOpenedAgainAfterAFailure(t *testing.T) {
+	onSite(t, 3, func(s *site) {
+		holder, borrower, lender := s.peer(true, mesh.Network{}), s.peer(false, mesh.Network{}), new(Lender)
+		lender.AnswerAt(holder.host)
+		var tries atomic.Int64
+		lender.Keep(map[dataset.Hash]func() (Copy, error){TableOf(s.job): func() (Copy, error) {
+			if tries.Add(1) < 3 {
+				return nil, syscall.EMFILE
+			}
+			return holder, nil
+		}})
+		borrower.lenders = []mesh.Target{holder.address()}
+		began := time.Now()
+		if s.borrow(time.Minute, borrower); time.Since(began) < 2*reopenAfter {
+			s.Errorf("it was opened three times in %v", time.Since(began))
+		}
+	})
 }

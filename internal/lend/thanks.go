@@ -1,6 +1,6 @@
 package lend
 
-// A lender stays for a borrower whose call has ended while it wanted something, since it may have crashed, stalled or tried others.
+// A lender stays for a borrower whose call has ended, or found no slot, while it wanted something, since it may have crashed, stalled or tried others.
 // The borrower cannot release it on that call, where it does not yet know that it will not be back. So it calls again once it has every piece.
 
 import (

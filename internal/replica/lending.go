@@ -13,14 +13,16 @@ import (
 // A Lending reads a finished copy for other nodes. It takes no lock and writes nothing, so the copy may be pruned or repaired meanwhile.
 type Lending struct {
 	copy    *Replica
-	table   func() ([]byte, error)
 	damaged func()
+
+	mu    sync.Mutex
+	table []byte // nil until it has been read
 }
 
 // ErrDamaged says that the bytes on the disk are not those on record.
 var ErrDamaged = errors.New("the copy differs from its record")
 
-// OpenLending reads the record of the published copy at out. The Lending calls damaged each time that it cannot give an extent.
+// OpenLending reads the record of the published copy at out. The Lending calls damaged each time that the disk cannot give an extent.
 func OpenLending(out string, damaged func()) (*Lending, error) {
 	r, err := Open(out)
 	if err != nil {
@@ -28,7 +30,7 @@ func OpenLending(out string, damaged func()) (*Lending, error) {
 	} else if !r.Published() {
 		return nil, errors.New("the copy is not finished")
 	}
-	return &Lending{r, sync.OnceValues(func() ([]byte, error) { return store.ReadTable(r.out) }), damaged}, nil
+	return &Lending{copy: r, damaged: damaged}, nil
 }
 
 // Job is the one that made the copy.
@@ -43,7 +45,7 @@ func (l *Lending) ReadExtent(piece int, e dataset.Extent, buf []byte) error {
 	if err == nil && l.copy.Job.ExtentRoot(e, buf) != l.copy.rootOf(e.File, piece) {
 		err = ErrDamaged
 	}
-	if err != nil {
+	if err != nil && !disk.Starved(err) {
 		l.damaged()
 	}
 	return err
@@ -52,7 +54,7 @@ func (l *Lending) ReadExtent(piece int, e dataset.Extent, buf []byte) error {
 func (l *Lending) read(e dataset.Extent, buf []byte) error {
 	file := l.copy.Job.Files.Ref(e.File)
 	if file.Seal {
-		table, err := l.table()
+		table, err := l.readTable()
 		copy(buf, table[min(e.Offset, int64(len(table))):])
 		return err
 	}
@@ -63,4 +65,17 @@ func (l *Lending) read(e dataset.Extent, buf []byte) error {
 	defer f.Close()
 	_, err = f.ReadAt(buf, e.Offset)
 	return err
+}
+
+func (l *Lending) readTable() ([]byte, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.table == nil {
+		table, err := store.ReadTable(l.copy.out)
+		if err != nil {
+			return nil, err
+		}
+		l.table = table
+	}
+	return l.table, nil
 }
