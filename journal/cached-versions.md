@@ -26,7 +26,7 @@ They now also refuse a file of nginx's own, by itself and in either direction, i
 - Such a cache fetches `--checksums` and `--seal` for each listing too. Polls still take its answers, so an agent may notice a change only when the cache does.
 
 ## What remains
-- [The cost of each look](bugs/cache-refetches-unchanged-tree.md), [caches that cannot be bypassed](bugs/aged-file-cache-is-refused.md) and [a stale ETag under checksums](bugs/stale-etag-defeats-cache-bypass.md) are open.
+- [The cost of each look](bugs/cache-refetches-unchanged-tree.md) is open, and [a cache that cannot be bypassed](bugs/aged-file-cache-is-refused.md) is refused.
 - A single file or a manifest whose server refuses the query, or whose cache ignores it, is taken as the cache has it. Signed URLs and CDNs do so, and the manual lets a seal
   come through any cache. Only a list for which a marker is to vouch is refused then.
 - Behind `open_file_cache`, an old file [that fits the index](bugs/open-file-cache-passes-for-zone.md) still passes.

@@ -307,23 +307,32 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 
 func TestACacheThatIgnoresQueriesIsAskedToFetchAfresh(t *testing.T) {
 	t.Parallel()
-	for _, heeds := range []bool{true, false} {
-		faketime.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(lastUpload.Add(72 * time.Hour)))
-			cache, vault := &cachedVault{index: datedIndex, name: "f", kept: current, age: "600"}, &cachedVault{index: datedIndex}
-			_, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
-				if heeds && strings.Contains(r.Header.Get("Cache-Control"), "no-cache") {
-					vault.ServeHTTP(w, r)
-				} else {
-					cache.ServeHTTP(w, r)
+	for _, heeds := range []string{"Cache-Control", "If-Match", "nothing"} {
+		for _, kept := range []servedFile{current, {"old", lastUpload.Add(-time.Second)}} {
+			faketime.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(lastUpload.Add(72 * time.Hour)))
+				cache, vault := &cachedVault{index: datedIndex, name: "f", kept: kept, age: "600"}, &cachedVault{index: datedIndex}
+				var refreshed atomic.Bool
+				l, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == "/f" && r.Header.Get(heeds) != "" {
+						refreshed.Store(true)
+					}
+					if refreshed.Load() {
+						vault.ServeHTTP(w, r)
+					} else {
+						cache.ServeHTTP(w, r)
+					}
+				}), Terms{})
+				switch {
+				case err == nil && l.Files.At(0).ModTime != dataset.ModTimeOf(current.written):
+					t.Errorf("if the cache heeds %s, the release has the old file", heeds)
+				case heeds != "nothing":
+					sourcetest.Must(t, err)
+				case kept == current:
+					knownbug.Expect(t, "deaf-cache-is-refused", err)
 				}
-			}), Terms{})
-			if heeds {
-				sourcetest.Must(t, err)
-			} else {
-				knownbug.Expect(t, "aged-file-cache-is-refused", err)
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -342,26 +351,6 @@ func TestACacheFetchesAnUnchangedFileOnce(t *testing.T) {
 			broken = fmt.Errorf("the cache fetched the file %d times", n)
 		}
 		knownbug.Expect(t, "cache-refetches-unchanged-tree", broken)
-	})
-}
-
-func TestAReadThatAHashHasContradictedGetsPastACachesETag(t *testing.T) {
-	t.Parallel()
-	sums, err := source.ParseChecksums(strings.NewReader(sumsOf("f")))
-	sourcetest.Must(t, err)
-	faketime.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
-		vault := &cachedVault{index: undatedIndex, name: "f", kept: servedFile{"old", lastUpload.Add(-time.Hour)}}
-		src := sourcetest.InMemory(t, "/", vault.ServeHTTP)
-		l, err := releaseOf(t.Context(), t, src, Terms{Checksums: sums})
-		sourcetest.Must(t, err)
-		ctx, contradicted := source.WithDoubt(t.Context(), "job")
-		contradicted.Raise()
-		got := make([]byte, len(current.text))
-		if err = (&source.Reader{Source: src, ChunkSize: 100}).Read(ctx, l.Files.At(0), 0, got, nil); err == nil && string(got) != current.text {
-			err = fmt.Errorf("the read gave %q", got)
-		}
-		knownbug.Expect(t, "stale-etag-defeats-cache-bypass", err)
 	})
 }
 

@@ -207,6 +207,9 @@ func (v jobVault) Open(ctx context.Context, f dataset.File, off, n int64) (*sour
 
 // Reading returns the source through which the job's files, and its seal's table, are to be read from a vault.
 func (r Resolved) Reading(vault source.Source) source.Source {
+	if r.bypass != "" {
+		vault = bypassVault{vault, r.bypass}
+	}
 	if r.Job.PartSize != 0 {
 		return partsVault{vault, r.partsTable}
 	}

@@ -11,5 +11,7 @@ A file with a trusted hash is read on any connection, as a sealed one is. If a b
 
 **Left.** Reads of such files with no hash still take a connection each. Two identical files cannot be told from a repeated answer without a second read, which would pass the ceiling on reads.
 A twin request would do, but the whole range would have to be held back until that is answered.
+That was weighed again, and not built. It could cover only ranges that fit in memory, so larger shards would still stall. It would also hold all such reads to 16 at a time, with or without a NAT,
+and a twin that fails would waste a read that the ceiling has no room for.
 
 **Test.** `TestFilesWithOneSizeAndTimeShareConnections`. `TestUnhashedFilesWithOneSizeAndTimeShareConnections` is expected to fail.

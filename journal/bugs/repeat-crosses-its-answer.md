@@ -8,5 +8,6 @@
 
 **Fix.** None. The repeat is within [the ceiling](repeats-pass-small-ceiling.md), and [`cost` counts it](cost-omits-dropped-answers.md). One mend was weighed and not built: keep the first request open, and hold back `saved` and `done` until it has ended.
 That would not lower the bill. It would add up to two seconds to each sync that repeats a silent request, and keep a connection that a server with a limit on connections needs for the repeat.
+And two seconds would only move the case. A request that is lost looks like one that the vault will serve later, so a node must either wait for it without end, or risk that.
 
 **Test.** `TestARepeatedRequestIsNotServedAfterItsChunksAreSaved`, which is expected to fail.

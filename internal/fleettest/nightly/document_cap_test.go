@@ -83,3 +83,27 @@ func TestAListKeepsToTheCapBeforeAJobBegins(t *testing.T) {
 		f.Must(overpaid(int(reads.Load())*sumsChunks, sumsChunks+5))
 	})
 }
+
+func TestKillsDoNotTakeTheReadsOfAListPastTheCap(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		var reads atomic.Int64
+		serveSums(f, func(w http.ResponseWriter, req *http.Request, list string) {
+			if w.Header().Set("Content-Length", fmt.Sprint(len(list))); req.Method == http.MethodGet {
+				reads.Add(1)
+				<-req.Context().Done() // so not even the headers arrive
+			}
+		}, func(w http.ResponseWriter, req *http.Request, vault http.Handler) { vault.ServeHTTP(w, req) })
+		p := f.Peers[0]
+		for n := range int64(3) {
+			run := p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--max-reads", fmt.Sprint(2*sumsChunks+5))
+			if !Until(func() bool { return reads.Load() > n || len(run.Events(event.Waiting)) > 0 }) {
+				f.Fatal("it neither reads nor waits")
+			}
+			f.Must(os.MkdirAll(p.Out, 0o755)) // which Kill looks into
+			p.Kill()
+		}
+		if reads.Load() != 2 {
+			f.Errorf("the list was asked for %d times, where the cap allows 2", reads.Load())
+		}
+	})
+}

@@ -155,7 +155,7 @@ const (
 func (s *Server) getFresh(ctx context.Context, u *url.URL, get func(*url.URL) (*http.Response, error)) (*http.Response, error) {
 	var lastDate time.Time
 	var least, most time.Duration // that the clock can be slow by, to go by each answer
-	for n := 1; ; n++ {
+	for n := 0; ; n++ {
 		asked := time.Now()
 		resp, err := get(withFresh(u))
 		if err = s.judgeQuery(ctx, u, err); err != nil {
@@ -168,7 +168,11 @@ func (s *Server) getFresh(ctx context.Context, u *url.URL, get func(*url.URL) (*
 			s.caches.slowBy.CompareAndSwap(int64(slow), int64(min(slow, age))) // the clock may have been set
 			return resp, nil
 		}
-		if n == 1 {
+		if n == 0 {
+			resp.Body.Close()
+			s.promptCache(ctx, u)
+			continue
+		} else if n == 1 {
 			most = age
 		}
 		least, most = max(least, before), min(most, age)
@@ -186,6 +190,14 @@ func (s *Server) getFresh(ctx context.Context, u *url.URL, get func(*url.URL) (*
 		if err := backoff.Sleep(ctx, clockPause); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// promptCache has a cache that ignores the parameter ask the vault about u, if it does so for a condition that its own copy fails, as Apache's does.
+// Only the Age of the next answer shows whether it has.
+func (s *Server) promptCache(ctx context.Context, u *url.URL) {
+	if resp, err := s.sendBy(ctx, &s.patient, http.MethodHead, withFresh(u), http.Header{"If-Match": {`"mete-fresh"`}}); err == nil {
+		resp.Body.Close()
 	}
 }
 
@@ -269,6 +281,8 @@ func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, o
 		return s.askFresh(ctx, u, header)
 	} else if o.PastCaches && s.tree && !s.options.TrustCache && s.memory.Last() == nil && !s.caches.takesQuery.Load() {
 		return s.askUnlisted(ctx, u, header)
+	} else if d := s.doubtIn(ctx); d != nil && d.versions && !o.PastCaches {
+		return d.send(ctx, u, head)
 	} else if !o.PastCaches || !s.caches.takesQuery.Load() {
 		return s.do(ctx, http.MethodHead, u, header)
 	}

@@ -23,8 +23,10 @@ type doubtKey struct{}
 
 // A Doubt says whether one job's reads must get past what caches hold.
 type Doubt struct {
-	job    string
-	raised atomic.Bool
+	job      string
+	raised   atomic.Bool
+	versions bool            // see WithBypass
+	outdated hashSet[string] // the paths that have another version past the cache, which would fetch it for each request
 }
 
 // WithDoubt returns a context for the reads of the job with this ID, and their Doubt, which has not been raised.
@@ -36,20 +38,45 @@ func WithDoubt(ctx context.Context, job string) (context.Context, *Doubt) {
 // Raise says that some read has been contradicted.
 func (d *Doubt) Raise() { d.raised.Store(true) }
 
-// sendRead sends the GET for a range. If the server refuses the job's parameter, the plain URL has to do.
-func (s *Server) sendRead(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
-	client := rest.Shortcutting{Client: &s.clock}
+// WithBypass returns a context whose reads, and whose HEADs for the versions of files, all go under the URLs that have this key.
+func WithBypass(ctx context.Context, key string) context.Context {
+	ctx, d := WithDoubt(ctx, key)
+	d.versions = true
+	d.Raise()
+	return ctx
+}
+
+// doubtIn returns the Doubt of a context, if that has been raised.
+func (s *Server) doubtIn(ctx context.Context) *Doubt {
 	if d, _ := ctx.Value(doubtKey{}).(*Doubt); d != nil && d.raised.Load() && !s.options.TrustCache {
-		resp, err := s.sendBy(ctx, client, http.MethodGet, withParameter(u, jobParameter+d.job), header.Clone())
-		if err == nil {
-			served := *resp.Request.URL
-			served.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(served.RawQuery, "&"), func(p string) bool { return p == jobParameter+d.job }), "&")
-			resp.Request = resp.Request.WithContext(ctx) // a copy, as the transport may still hold the request
-			resp.Request.URL = &served
-		}
-		if _, refused := errors.AsType[*backend.Refusal](err); !refused || backend.Busy(err) {
-			return resp, err
-		}
+		return d
 	}
-	return s.sendBy(ctx, client, http.MethodGet, u, header)
+	return nil
+}
+
+// sendRead sends the GET for a range.
+func (s *Server) sendRead(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
+	return s.doubtIn(ctx).send(ctx, u, func(u *url.URL) (*http.Response, error) {
+		return s.sendBy(ctx, rest.Shortcutting{Client: &s.clock}, http.MethodGet, u, header.Clone())
+	})
+}
+
+// send has ask request u with the job's parameter, unless d is nil. If the server refuses that, the plain URL has to do.
+func (d *Doubt) send(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.Response, error)) (*http.Response, error) {
+	if d == nil || d.outdated.has(u.Path) {
+		return ask(u)
+	}
+	resp, err := ask(withParameter(u, jobParameter+d.job))
+	if err == nil {
+		served := *resp.Request.URL
+		served.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(served.RawQuery, "&"), func(p string) bool { return p == jobParameter+d.job }), "&")
+		resp.Request = resp.Request.WithContext(ctx) // a copy, as the transport may still hold the request
+		resp.Request.URL = &served
+	}
+	if _, refused := errors.AsType[*backend.Refusal](err); !refused || backend.Busy(err) {
+		return resp, err
+	} else if backend.RefusedWith(err, http.StatusPreconditionFailed) {
+		d.outdated.add(u.Path)
+	}
+	return ask(u)
 }
