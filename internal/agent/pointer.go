@@ -185,6 +185,9 @@ func (a *agent) listRelease(ctx context.Context, s *observation, r repo.Reader, 
 	})()
 	a.setWatcher(watch.New(pointerSign{r, a}, a.pace(), []source.Page{sign}, nil, time.Now()))
 	if err != nil {
+		if source.Fatal(err) {
+			s.terms.ForRelease(a.source).Suspect(ctx, a.versions.locked())
+		}
 		return err
 	} else if err := a.versions.checkName(s.named.Release); err != nil {
 		if err.Error() != a.complaint {

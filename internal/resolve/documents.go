@@ -115,6 +115,22 @@ func (t Terms) Recall(ctx context.Context, out string) {
 	}
 }
 
+// Suspect has the vault's documents downloaded once more, by this run or the next, as one may have been damaged on its way.
+// It is for a sync that has failed, or that waits apart from other nodes.
+func (t Terms) Suspect(ctx context.Context, out string) {
+	for name, d := range t.Manifests.documents(ctx) {
+		last, text := d.Suspect()
+		var kept documentHead
+		if text != nil {
+			readKept(out, name, func(head documentHead, _ io.Reader) { kept = head })
+		}
+		if text != nil && kept.Download.Sum == last.Sum {
+			kept.Download = last
+			_ = writeKept(out, name, kept, text()) // which removes the file if it fails in the writing
+		}
+	}
+}
+
 // A documentBill counts the documents of one look.
 type documentBill struct {
 	sealReader
@@ -224,6 +240,6 @@ func (b *documentBill) noteBytes(bytes int64) {
 }
 
 func (h documentHead) equal(o documentHead) bool {
-	return h.Place == o.Place && h.Counted == o.Counted && h.Download.Sum == o.Download.Sum && h.Download.Edition.Tag == o.Download.Edition.Tag &&
+	return h.Place == o.Place && h.Counted == o.Counted && h.Download.Sum == o.Download.Sum && h.Download.Trust == o.Download.Trust && h.Download.Edition.Tag == o.Download.Edition.Tag &&
 		h.Download.Edition.Proves == o.Download.Edition.Proves && h.Download.Edition.Written.Equal(o.Download.Edition.Written)
 }

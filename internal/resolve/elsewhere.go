@@ -63,7 +63,7 @@ func (m *Manifests) statSeal(ctx context.Context, stat func(context.Context) (da
 	if err != nil {
 		return dataset.File{}, false, fmt.Errorf("--seal: %w", err)
 	}
-	return dataset.File{Name: seal.TreeName, Seal: true, Size: f.Size, Object: f.Object, Version: f.Version, Dated: f.Dated}, true, nil
+	return dataset.File{Name: seal.TreeName, Seal: true, Size: f.Size, Object: f.Object, Version: f.Version, Dated: f.Dated, Written: f.Written}, true, nil
 }
 
 func (m *Manifests) ranged(ctx context.Context) (source.Source, error) {

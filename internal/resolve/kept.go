@@ -35,6 +35,9 @@ const (
 
 // label goes before the bytes of a trailer or a marker, so that neither another file's bytes nor rotten ones are taken.
 func label(f dataset.File, b []byte) []byte {
+	if f.Written != 0 {
+		f.Version += fmt.Sprint(" written ", f.Written)
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "2 %q %q %d %s", f.Object, f.Version, f.Size, b))
 	return sum[:]
 }

@@ -43,9 +43,13 @@ const unusableSuffix = "-unusable"
 
 type readAt = func(off int64, buf []byte) error
 
+// mayHideChange reports whether other bytes can have a file's version: its ETag is an mtime and a size,
+// or its store may keep the ETag of an object that is overwritten, and two writes may share a second.
+func mayHideChange(f dataset.File) bool { return source.VersionIsMtime(f) || f.Written != 0 }
+
 // trailer returns the bytes for seal.Parse.
 func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error) {
-	return s.once(ctx, trailerPart, f, source.VersionIsMtime(f),
+	return s.once(ctx, trailerPart, f, mayHideChange(f),
 		func(read readAt, kept []byte) ([]byte, error) {
 			return seal.RereadTrailer(kept, f.Size, s.chunkSize, read)
 		},
@@ -73,7 +77,7 @@ func (s sealReader) marker(ctx context.Context, n int, f dataset.File) ([]byte, 
 	if n > 0 {
 		name = fmt.Sprintf("%s-%d", markerPart, n+1)
 	}
-	return s.once(ctx, name, f, source.VersionIsMtime(f), func(read readAt, _ []byte) ([]byte, error) {
+	return s.once(ctx, name, f, mayHideChange(f), func(read readAt, _ []byte) ([]byte, error) {
 		return ReadAlike(f, read)
 	}, func([]byte) bool { return true })
 }
@@ -140,8 +144,11 @@ const longPart = 16
 // unfinished job at its ceiling on reads uses the kept bytes.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { return append(label(f, b), b...) }
+	untimed := f // as earlier releases labelled it
+	untimed.Written = 0
 	fits := func(b []byte) bool {
-		return len(b) >= sha256.Size && bytes.Equal(b[:sha256.Size], label(f, b[sha256.Size:])) && sound(b[sha256.Size:])
+		has := func(f dataset.File) bool { return bytes.Equal(b[:sha256.Size], label(f, b[sha256.Size:])) }
+		return len(b) >= sha256.Size && (has(f) || f != untimed && has(untimed)) && sound(b[sha256.Size:])
 	}
 	var kept []byte
 	if last, _ := state.Bytes(state.Name(name)).Read(s.out); fits(last) {

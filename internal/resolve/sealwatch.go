@@ -7,11 +7,10 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
-	"mete/internal/source"
 )
 
 // A SealWatch finds out whether a listing would now be made with another seal. A HEAD shows that,
-// unless the seal could not be read, or its ETag is only an mtime and a size. It is for one goroutine.
+// unless the seal could not be read, or its ETag may outlast its bytes. It is for one goroutine.
 type SealWatch struct {
 	reader  sealReader
 	file    dataset.File
@@ -30,7 +29,7 @@ func (w *SealWatch) Unanswered() bool { return w.unanswered }
 
 // InDoubt reports whether the seal can change with no sign of it in its ETag.
 func (w *SealWatch) InDoubt() bool {
-	return w.file.Seal && (w.trailer == dataset.Hash{} || source.VersionIsMtime(w.file))
+	return w.file.Seal && (w.trailer == dataset.Hash{} || mayHideChange(w.file))
 }
 
 // Changed asks the vault. It pays for a trailer if the seal is InDoubt.

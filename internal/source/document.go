@@ -126,8 +126,11 @@ func (d *Document) fetch(ctx context.Context, limit, size int64, stamp dataset.H
 	budget, _ := ctx.Value(budgetKey{}).(Budget)
 	vouched := last != nil && (last.Edition.Proves || last.stamp == stamp && d.settled(last))
 	var counts, spent bool
-	if !vouched && last != nil && budget.Again != nil {
+	if last != nil && (!vouched || last.Trust == suspect) && budget.Again != nil {
 		counts, spent = budget.Again(last.Size)
+	}
+	if vouched && last.Trust == suspect && !spent {
+		vouched = false
 	}
 	if vouched || spent {
 		ctx = backend.Unless(ctx, last.Edition)
@@ -179,7 +182,9 @@ func (d *Document) download(f *fetched, body io.ReadCloser, limit int64, paid *c
 	} else if f.Size > limit {
 		return fmt.Errorf("%w: %s has over %d bytes; %w", ErrUnsupported, d.url, limit, ErrTooLong)
 	} else if last := d.last.Load(); last != nil && last.Sum == f.Sum {
-		f.untold = last.untold
+		f.untold, f.Trust = last.untold, readTwice
+	} else if f.Edition.Size < 0 && f.Edition.Proves { // an answer with no length may have been cut
+		f.Trust = suspect
 	}
 	f.untold.Add(1)
 	return nil

@@ -17,6 +17,27 @@ type Download struct {
 	Edition backend.Edition
 	Size    int64
 	Sum     dataset.Hash // SHA-256
+	Trust   Trust
+}
+
+// A Trust says whether a download may have been damaged on its way. Its edition speaks only for the bytes in the vault.
+type Trust int
+
+const (
+	readOnce  Trust = iota
+	suspect         // something has failed since, so it is to be downloaded again
+	readTwice       // with the same bytes
+)
+
+// Suspect has the document downloaded again, unless two downloads have agreed. It returns the last download if that is news.
+func (d *Document) Suspect() (last Download, text func() io.ReadCloser) {
+	if was := d.last.Load(); was != nil && was.Trust == readOnce {
+		now := *was
+		if now.Trust, now.began = suspect, (time.Time{}); d.last.CompareAndSwap(was, &now) {
+			return now.Download, now.text.Open
+		}
+	}
+	return last, nil
 }
 
 // Place names the document's file, without credentials.
@@ -36,7 +57,7 @@ func (d *Document) IsEmpty() bool { return d.last.Load() == nil }
 
 // Recall gives an empty document the download of an earlier run, unless its text is damaged. That is then as after Forget.
 func (d *Document) Recall(was Download, text io.Reader) {
-	f := fetched{Download: Download{Edition: was.Edition}}
+	f := fetched{Download: Download{Edition: was.Edition, Trust: was.Trust}}
 	if err := f.fill(io.LimitReader(text, was.Size)); err == nil && f.Sum == was.Sum {
 		d.last.CompareAndSwap(nil, &f)
 	}
