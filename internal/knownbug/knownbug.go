@@ -54,6 +54,7 @@ var notBugs = map[string]kind{
 	"unconfirmed-reads-are-rebought":  limit,
 
 	"fast-clock-ages-local-seed": limit,
+	"deaf-cache-is-refused":      limit,
 
 	"wiped-after-done-strands":        limit,
 	"old-farewells-strand-peer":       limit,
