@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
 // The swarm shuts a convict out, so it must collect its votes and pieces one visit at a time.
@@ -16,11 +14,7 @@ func TestAMisledPeerKeepsUpOnSlowLinks(t *testing.T) {
 	c.Near, c.Far, c.Limit, c.Brief = 2*time.Second, 2*time.Second, 3*time.Hour, true
 	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Minute, OneIn: 1}
 	r := run(t, c)
-	var broken error
-	if misled, sound := r.Peers[0].Done, r.Peers[1].Done; misled > 4*sound {
-		t.Errorf("it is done after %v, and a sound peer after %v, as if no visit had time for the endorsed list", misled, sound)
-	} else if misled > 2*sound {
-		broken = fmt.Errorf("it is done after %v, and a sound peer after %v", misled, sound)
+	if misled, sound := r.Peers[0].Done, r.Peers[1].Done; misled > 2*sound {
+		t.Errorf("it is done after %v, and a sound peer after %v", misled, sound)
 	}
-	knownbug.Expect(t, "misled-peer-crawls", broken)
 }

@@ -112,10 +112,8 @@ func TestAThinUplinkIsRememberedAndWrongMemoriesFade(t *testing.T) {
 }
 
 // One link of this night carries 179 bytes a second. While the backstop had closed that peer's swarm, the swarm kept dialling,
-// and the callees' greetings filled the link for ever. Abandoned visits still cost it four floors, so it gets more time than was drawn.
+// and the callees' greetings filled the link for ever. Later, the answers to visits that were given too little time did so for an hour.
 func TestASwarmThatIsClosedDoesNotFillTheLinkWithGreetings(t *testing.T) {
 	t.Parallel()
-	c := DrawUneven(7301208, 0)
-	c.Limit *= 10
-	run(t, c)
+	run(t, DrawUneven(7301208, 0))
 }

@@ -17,3 +17,5 @@ raised the level counted as fruitful, and halved the limit. So every other circl
 **Tried.** [The work that did not land](../unlanded-work.md) also had gossip judge lateness by a link's length. Here that changed nothing in the smaller night's first 15 minutes, and was left out.
 The night is still slow: each doubling of the level takes a circle of visits, even those that the fast path has read past.
 Seed 41100258 passed its limit for another reason: [own-reads-cut-visits-short](own-reads-cut-visits-short.md).
+
+[A limit that starts from the swarm's round trip](thin-link-crawls.md) did not help. The marked night of eight peers takes between four and six minutes with or without it, where its test allows one.

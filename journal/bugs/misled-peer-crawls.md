@@ -1,4 +1,4 @@
-# A misled peer is far slower than its fleet on slow links (open in part)
+# A misled peer is far slower than its fleet on slow links
 
 **Showed.** In 4 of 18,151 simulated nights with misled peers, one was not done after 15 minutes. Each had round trips of four seconds, or a link of a few kB/s. We let three run on, and they finished after 16 to 18 minutes.
 
@@ -8,12 +8,13 @@
 
 The limit grew only until the votes fitted. So each visit then asked for the endorsed list, and hung up before it came.
 
-**Fix, in part.** That last part of a visit has a limit of its own. With round trips of four seconds, the peer is done after 146 s where it took 655, and its fleet takes 56.
+**First fix.** That last part of a visit has a limit of its own. With round trips of four seconds, the peer is done after 146 s where it took 655, and its fleet takes 56.
 
 **Cost.** A liar can hold such a visit for up to twice as long.
 
 **Tried.** To ask for the list in the first round too. It gained nothing.
 
-**Left.** No promise is broken. The peer spends a minute on visits that time out while the limit grows from 4 s.
+**Second fix.** The peer still spent a minute on visits that timed out while the limit grew from 4 s. The limit now [starts from the swarm's round trip](thin-link-crawls.md).
+Over eight seeds the peer is done after 87 to 121 s, where it took 101 to 268.
 
-**Test.** `TestAMisledPeerKeepsUpOnSlowLinks` fails without the fix, as it allows four times the fleet's time. Its demand of twice that time is expected to fail.
+**Test.** `TestAMisledPeerKeepsUpOnSlowLinks` allows twice the fleet's time, and fails without either fix.

@@ -18,4 +18,7 @@ and to it the finished follower is just what a liar would be. With a trusted has
 A model tester found two more ways into such a job once the members have left (removed-seal-strands-last-follower). The seal is removed, with liars declared.
 Or a late seal names a hidden file, which no follower has or may read. dea0d410 has both. The first has a marked test, `TestAFinishedFollowerServesALateOneAfterTheSealIsRemoved`.
 
+**Looked at again.** A done message [for the data and not the job](../evidence-and-jobs.md) would not be enough. The likeliest mend lets the late follower join the *old* job: a finished follower gives it that job's terms, and it believes them
+once more than ℓ keys of its own roster have signed done messages for the job that those terms and its own listing name. That needs a new message, and a node that runs a job under a roster which it has never had. It was not built.
+
 **Test.** `TestFollowersKeepTheJobThatTheMembersHaveEndorsed` in internal/fleettest failed before. `TestFinishedFollowersServeALateOneUnderANewRoster` is expected to fail.
