@@ -215,6 +215,21 @@ func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
 	})
 }
 
+func TestTheLastMemberServesAFollowerUnderALateSealAndASelectionAfterARestart(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
+		for n := range 32 {
+			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(2, fmt.Sprint(n)))
+			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
+		}
+		follower, flags := f.Followers(1)[0], []string{"--exclude", "b"}
+		f.Peers.Get(flags...)
+		f.Peers.AwaitExit(0)
+		publishSeal(f, 300)
+		f.Peers[0].Get(slices.Concat(flags, stay)...)
+		follower.Get(flags...).Await(DoneEvent)
+	})
+}
+
 func TestAFollowerThatKeepsDyingHoldsNobodyForLong(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(churnChunks, "a"))

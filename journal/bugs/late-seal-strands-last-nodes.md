@@ -18,7 +18,9 @@ So a stalled member that holds all its data, and has found over f members gone, 
 part for the data. So it reads any table that fits in what is left of its whole ceiling, with seats too. We first meant to ask only that it hold every piece. But what it holds may be
 last night's guesses, which the table can refute, and it would then need that part after all.
 
-**Limit.** A table may be longer than the whole ceiling, if a tiny selection is scattered over a huge tree. And the fact that the member had finished is lost at a restart, which leaves the second fix.
+**A fourth fix.** A restart lost the fact that the member had finished. Under a selection, a note now names the data that the last job finished, and any job of other data removes it (runner/finished.go).
+
+**Limit.** A table may be longer than the whole ceiling, if a tiny selection is scattered over a huge tree.
 To put every table into the ceiling would let each of 800 peers read 32 MB for a selection of 100 MB. Finishing is promised only while at most f are gone, so the bill wins. `--overdraft` still works.
 
-**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, and its twins with a selection and a short table, a long one, and seats.
+**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, and its twins with a selection and a short table, a long one, seats, and a restart.
