@@ -37,7 +37,7 @@ func (p *Peer) Status() Status {
 		s.Credit = j.Layout.Chunks()
 	}
 	for peer := range j.Peers {
-		if p.state.Ledger.Convicted(peer) {
+		if p.state.ProvenLiar(peer) {
 			s.Convicted = append(s.Convicted, peer)
 		}
 	}

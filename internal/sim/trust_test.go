@@ -170,6 +170,22 @@ func TestTwoLivePeersThatDisagreeAboutAReadFinish(t *testing.T) {
 	knownbug.Expect(t, "flip-strands-hashless-fleet", broken)
 }
 
+// As many peers are down for good as were declared, and one more has read a flipped bit. The failed hash has it read again.
+func TestABareQuorumWithAChecksumOutlastsAFlippedBit(t *testing.T) {
+	t.Parallel()
+	for _, peers := range []int{3, 5, 7} {
+		for seed := range uint64(3) {
+			c := Quiet(seed, job.Checksum, peers, 60)
+			c.Declaration.Beta, c.Declaration.Liars = 0.49, 0.49
+			c.Misled, c.Flip = []int{peers - 1}, &Flip{Peer: peers - 1, After: 4 * int64(seed)}
+			c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: first(peers / 2)}}
+			if err := allDone(Run(c)); err != nil {
+				t.Errorf("%v\n%v", err, c)
+			}
+		}
+	}
+}
+
 func TestDrawnNightsWithMisledPeers(t *testing.T) {
 	t.Parallel()
 	// In the first three a peer read a piece three times. In the next it gave up. In the last two a damaged journal made a read pass for confirmed.
