@@ -30,8 +30,6 @@ func assumption(id string) kind {
 var notBugs = map[string]kind{
 	"kept-etag-hides-change":            assumption("A1"),
 	"unsummed-flip-spreads":             assumption("A1"),
-	"rot-and-change-pay-twice":          assumption("A1"),
-	"first-hash-blames-fleet":           assumption("A1"),
 	"fallback-page-replaces-file":       assumption("A1"),
 	"reverse-cache-mixes-tree":          assumption("A1"),
 	"fresh-listing-falls-back-to-cache": assumption("A1"),
@@ -64,6 +62,9 @@ var notBugs = map[string]kind{
 
 	"lost-witnesses-hide-crash":      limit,
 	"unheard-goodbye-counts-as-down": limit,
+	"flip-convicts-honest-peer":      limit,
+	"stale-cache-convicts-peer":      limit,
+	"flip-strands-hashless-fleet":    limit,
 
 	"united-copy-is-rebought":      limit,
 	"tree-absent-without-exchange": limit,

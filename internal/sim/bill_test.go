@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -30,12 +29,16 @@ func TestWithNoHashAQuietNightCostsAFewSharesAndALogarithm(t *testing.T) {
 // Unless it reads twice, a peer signs a piece on one read, before its file's sum can be tried. To the others that looks like a lie.
 func TestAReaderOfAFlippedBitIsNotTakenForALiar(t *testing.T) {
 	c := flipped(1, job.Checksum, 16)
-	c.Leave = false
-	r := Run(c)
-	if r.Err != nil && !errors.Is(r.Err, ErrFramed) {
-		t.Fatal(r.Err)
+	c.Leave, c.Misled = false, []int{c.Flip.Peer}
+	var broken error
+	for peer, o := range run(t, c).Peers {
+		for _, convict := range o.Convicted {
+			if broken = fmt.Errorf("peer %d convicts peer %d", peer, convict); convict != c.Flip.Peer {
+				t.Error(broken)
+			}
+		}
 	}
-	knownbug.Expect(t, "flip-convicts-honest-peer", r.Err)
+	knownbug.Expect(t, "flip-convicts-honest-peer", broken)
 }
 
 // overTheAim plays a night under the checksum rule, and says how the worst bill by the vault's meter passes the aim.

@@ -27,3 +27,6 @@ Only the signer can tell, before it signs, and only by a second read. To make th
 A fleet that fears flips at the vault or in memory can instead declare one more liar for each.
 
 **Since then.** Such a convict now finishes with an exact copy, with or without a checksum, because [the fleet outvotes its read](../one-read-one-vote.md). `TestNoSingleReadOutweighsTheFleet` shows that. Only the conviction is left, as an open issue.
+
+**Last.** The misled peer itself reported honest peers as liars. A conviction now reaches the events, the dossiers and the status only once a trusted checksum, or else a quorum, has upheld it.
+The simulator no longer excuses a false report by a peer that has misread. The conviction of the misled peer by the others cannot be mended, and is listed as a limit.

@@ -23,3 +23,5 @@ the way from the vault was mended. Today its next run finishes. With the attempt
 **Left.** Until the rotten piece has been fetched, the hash cannot tell this file from one that has only rotted. To drop both is the older bug, which needs only rot, and no vault that breaks its word; so the fix stays.
 
 **Test.** `TestAFileThatHasRottedAndChangedUnderItsETagIsBoughtOnce` is expected to fail.
+
+A1 allows a new hash under an old ETag, so this is listed as an open issue.

@@ -34,3 +34,6 @@ That is [kept-etag-hides-change](kept-etag-hides-change.md). Give each version a
 
 **Since then.** [One rule](../misled-peers.md) replaced this fix and changed these tests, and [a later one](../one-read-one-vote.md) extended it to files with no hash. Such a peer finishes in its first run with an exact copy, even if the cache stays stale.
 Only the conviction is left, as an open issue. `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` shows it.
+
+**Last.** The misled peer itself reported honest peers as liars. A conviction now reaches the events, the dossiers and the status only once a trusted checksum, or else a quorum, has upheld it.
+The simulator no longer excuses a false report by a peer that has misread. The conviction of the misled peer by the others cannot be mended, and is listed as a limit.
