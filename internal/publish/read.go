@@ -88,12 +88,15 @@ func (r *Repository) readSwapped(ctx context.Context, key string, check func([]b
 // readPointer returns a state that has no list yet. Its error is repo.ErrNoRepository if there is no pointer.
 func (r *Repository) readPointer(ctx context.Context) (s *state, err error) {
 	s = new(state)
-	s.version, err = r.readSwapped(ctx, repo.PointerName, func(b []byte) error {
-		p, err := repo.ParsePointer(b)
-		if err == nil {
-			s.Pointer, s.length, s.readOnly = *p, len(b), repo.CheckWritable[repo.Pointer](b)
-		}
-		return err
+	_, err = repo.ReadIntact(func(bool) (text []byte, err error) {
+		s.version, err = r.readSwapped(ctx, repo.PointerName, func(b []byte) error {
+			p, err := repo.ParsePointer(b)
+			if text = b; err == nil {
+				s.Pointer, s.length, s.readOnly = *p, len(b), repo.CheckWritable[repo.Pointer](b)
+			}
+			return err
+		})
+		return text, err
 	})
 	if errors.Is(err, storage.ErrAbsent) {
 		return nil, fmt.Errorf("%w, as it has no %s", repo.ErrNoRepository, repo.PointerName)

@@ -229,7 +229,7 @@ func (r *Repository) commit(ctx context.Context, s *state, list []byte) (now *st
 			}
 		}
 		if failure == nil {
-			s.Write = rand.Text()
+			s.DrawWrite()
 			writes, failure = append(writes, s.Write), r.Store.Swap(ctx, repo.PointerName, s.version, s.encodePointer())
 		}
 		if failure != nil && failure != errNotStored && !errors.Is(failure, storage.ErrCondition) {

@@ -49,9 +49,9 @@ type Reader struct {
 // Pointer returns the pointer, from past any cache. Its error is ErrNoRepository if there is none.
 // A Reader from Follow pays for no chunk while the vault shows that the pointer has not changed.
 func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
-	b, err := r.readPointer(backend.Fresh(ctx))
+	b, err := ReadIntact(func(again bool) ([]byte, error) { return r.readPointer(backend.Fresh(ctx), again) })
 	if r.byName && (errors.Is(err, source.ErrUnsteady) || source.Fatal(err) && !source.Absent(err)) {
-		if cached, failure := r.whole(ctx, PointerName, maxPointerBytes); failure == nil {
+		if cached, failure := ReadIntact(func(bool) ([]byte, error) { return r.whole(ctx, PointerName, maxPointerBytes) }); failure == nil {
 			b, err = cached, nil
 		}
 	}
@@ -67,9 +67,14 @@ func (r Reader) Pointer(ctx context.Context) (*Pointer, error) {
 	return r.Admit(p)
 }
 
-func (r Reader) readPointer(ctx context.Context) ([]byte, error) {
+func (r Reader) readPointer(ctx context.Context, again bool) ([]byte, error) {
 	if r.last == nil {
 		return r.whole(ctx, PointerName, maxPointerBytes)
+	} else if again {
+		if text := r.last.Confirmed(); text != nil {
+			return readAll(text, nil)
+		}
+		r.last.Suspect()
 	}
 	return readAll(r.last.Fetch(ctx, maxPointerBytes))
 }

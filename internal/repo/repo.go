@@ -75,7 +75,7 @@ type Pointer struct {
 	List Key `json:"list,omitempty"`
 	// Epoch is a part of the key of every new object. A new one is drawn before any object is deleted, so no key is used twice.
 	Epoch string `json:"epoch"`
-	// Write is drawn anew for each write, so that the same bytes never come back.
+	// Write is drawn anew for each write, so that the same bytes never come back. See DrawWrite.
 	Write string `json:"write"`
 }
 

@@ -3,6 +3,8 @@ package repo
 import (
 	"encoding/json"
 	"errors"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,6 +77,31 @@ func TestURL(t *testing.T) {
 	} {
 		if got := URL(given); got != want {
 			t.Errorf("URL(%q) = %q, want %q", given, got, want)
+		}
+	}
+}
+
+func TestNoFlippedBitOfAPointerIsBelieved(t *testing.T) {
+	p := Pointer{Format: Format, Serial: 17996, Current: new(named("r2")), Rollout: &Rollout{Release: named("r3"), To: "a*"}, Epoch: testEpoch}
+	for _, hashed := range []bool{false, true} {
+		if hashed {
+			p.DrawWrite()
+		}
+		sound, _ := json.Marshal(p)
+		for bit := -1; bit < 8*len(sound); bit++ {
+			reads := 0
+			b, err := ReadIntact(func(bool) ([]byte, error) {
+				b := slices.Clone(sound)
+				if reads++; reads == 1 && bit >= 0 {
+					b[bit/8] ^= 1 << (bit % 8)
+				}
+				return b, nil
+			})
+			if got, _ := ParsePointer(b); err != nil || !reflect.DeepEqual(got, &p) {
+				t.Fatalf("bit %d gives %s, %v", bit, b, err)
+			} else if bit < 0 && hashed && reads != 1 {
+				t.Errorf("a sound pointer was read %d times", reads)
+			}
 		}
 	}
 }

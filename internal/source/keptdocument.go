@@ -40,6 +40,14 @@ func (d *Document) Suspect() (last Download, text func() io.ReadCloser) {
 	return last, nil
 }
 
+// Confirmed opens the last download if two in a row have agreed, and otherwise returns nil.
+func (d *Document) Confirmed() io.ReadCloser {
+	if last := d.last.Load(); last != nil && last.Trust == readTwice {
+		return last.text.Open()
+	}
+	return nil
+}
+
 // Place names the document's file, without credentials.
 func (d *Document) Place() string { return d.source.Traits().Address + " " + d.url }
 
