@@ -144,6 +144,49 @@ func TestDamageThatAWholeFleetHasSavedIsMendedOnceASumAppears(t *testing.T) {
 	}
 }
 
+// Every member is stopped with all but the end of a file that has no hash. The file then changes, keeps its ETag, and is given its first hash.
+func TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		const chunks = 40
+		monday, tuesday := Chunks(chunks, "monday"), Chunks(chunks, "tuesday")
+		serve := func(data []byte, upTo int) {
+			f.Vault.Put("", data)
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+				var from, last int
+				if r.URL.Path != "/"+DataName {
+					vault.ServeHTTP(w, r)
+				} else if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &last); err == nil && last >= upTo*ChunkSize {
+					http.Error(w, "later", http.StatusServiceUnavailable)
+				} else {
+					w.Header().Set("ETag", `"kept"`)
+					http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
+				}
+			})
+		}
+		serve(monday, chunks-1)
+		flags := append([]string{"--trust-mtime"}, amongLiars...)
+		f.Peers.Get(flags...)
+		f.Peers.Await(`"event":"waiting"`)
+		time.Sleep(2 * time.Minute)
+		for _, p := range f.Peers {
+			p.Stop()
+		}
+		serve(tuesday, chunks)
+		flags = append(flags, hashFlag(tuesday))
+		f.Peers.Get(flags...)
+		f.Peers.Await(`"event":"(done|failed)"`)
+		var broken error
+		for _, p := range f.Peers {
+			if p.Stop(); p.Count(DoneEvent) == 0 {
+				broken = errors.New("it fails, though the vault and the hash are right")
+			}
+		}
+		f.Peers.Get(flags...)
+		f.Peers.AwaitDone()
+		knownbug.Expect(f.T, "first-hash-blames-fleet", broken)
+	})
+}
+
 func TestOneStaleMemberFailsNoOtherUnderTheCrashRule(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		var cache Flipper

@@ -24,7 +24,7 @@ They now report `failed` and stay until the others have concluded too, as after 
 
 **Left.** The first run still convicts honest peers, and fails. Until a hash fails, a peer sees nothing that it would not see had the file not changed. A new ETag avoids that.
 
-**Test.** `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun`. `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` shows the first run, and is expected to fail.
+**Test.** `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun`. `TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun` shows the first run, and is expected to fail.
 
 **Since then.** With two of four members holding old bytes, 10 fleets of 40 still failed in every later run. Now that such runs [begin afresh](../beginning-afresh.md), 100 of 100 finish in their second.
 In the first, 88 failed, 10 had a peer that waited, and 2 finished. A1 allows this case, so it is listed as an open issue.

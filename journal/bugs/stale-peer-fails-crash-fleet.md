@@ -17,6 +17,11 @@ The query is the same for all nodes. A random one would make a cache like nginx'
 **Weighed, and not built.** Sending the query with every read would also spare a stale member its conviction, but would defeat the cache of every public mirror. Finding the stale member by a second and a third reader
 needs votes on each piece, and the crash rule has no ledger for those.
 
+**Tried.** In the second try the first two readers of each piece changed places. If that try failed too, each member read for itself the pieces on which the two tries differed, up to three members' parts.
+With every member present from the start, the sound ones finished in 15 fleets of 15, and in 20 simulated nights of 24, for up to 2.8 shares. With one member down or late, all of them finished in only 2 fleets of 30.
+A backup reader has the same piece in both tries, and a slow member's first try can get the second try's bytes, so neither sees a difference. In one night a sound member took a stale vouch for a change in the vault,
+and left, and the stale member then waited for it. It was undone. A sound mend needs a vouch to say whether its file has matched, and who read the piece.
+
 **Left.** A cache that ignores queries. Finding its reader takes votes, which `--faults byzantine` has, or a seal. With either the rest finish.
 
 **Tests.** All four cases of `TestAContradictedReadIsRepeatedPastTheCache` fail without the fix. `TestAServerThatRefusesQueriesStillGivesASecondRead` holds the other way.
