@@ -2,6 +2,8 @@ package agent
 
 import (
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"mete/internal/dataset"
 	"mete/internal/lend"
@@ -21,20 +23,35 @@ func (a *agent) offerKept() {
 	}
 	copies := map[dataset.Hash]func() (lend.Copy, error){}
 	for table, versions := range holders {
-		copies[table] = func() (_ lend.Copy, failure error) {
-			for _, v := range versions {
-				c, err := replica.OpenLending(a.versions.path(v), func() {
-					if !a.hook.took(v) && !gone(a.versions.path(v)) { // it may have been pruned, or its disk may be away
-						a.versions.verdicts.condemn(v, rotten)
-					}
-				})
-				if err == nil {
-					return c, nil
-				}
-				failure = errors.Join(failure, err)
-			}
-			return nil, failure
+		var opened atomic.Int64
+		copies[table] = func() (lend.Copy, error) {
+			first := int(opened.Add(1)-1) % len(versions)
+			return a.openForLoans(slices.Concat(versions[first:], versions[:first]))
 		}
 	}
 	a.lender.Keep(copies)
+}
+
+// openForLoans opens the first whole version among some that share a table, or else the first of any selection.
+func (a *agent) openForLoans(versions []version) (partial lend.Copy, failure error) {
+	for _, v := range versions {
+		c, err := replica.OpenLending(a.versions.path(v), func() {
+			if !a.hook.took(v) && !gone(a.versions.path(v)) { // it may have been pruned, or its disk may be away
+				a.versions.verdicts.condemn(v, rotten)
+			}
+		})
+		if err != nil {
+			failure = errors.Join(failure, err)
+		} else if c.Whole() {
+			return c, nil
+		} else if partial == nil {
+			partial = c
+		}
+	}
+	if partial == nil {
+		return nil, failure
+	} else if len(versions) > 1 {
+		return lend.OneOfSeveral{Copy: partial}, nil
+	}
+	return partial, nil
 }

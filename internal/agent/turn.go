@@ -29,7 +29,7 @@ func (a *agent) beginInTurn(ctx context.Context, s *observation) {
 		bytes += s.listing.Files.Size(i)
 	}
 	a.queued.version = s
-	a.Turn.FollowDisk(a.worksOnDisk)
+	a.Turn.FollowDisk(a.versions.device(), a.worksOnDisk)
 	if a.Turn.Wait(turns.Size{Bytes: bytes, Files: s.listing.Files.Len()}); a.hasData(s) || a.queued.fleetBegan || a.inquiry != nil && a.inquiry.job == s.job && a.inquiry.vouched() {
 		a.Turn.Hurry()
 	}

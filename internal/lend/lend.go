@@ -73,6 +73,9 @@ type Copy interface {
 	Whole() bool
 }
 
+// OneOfSeveral is a kept copy that lacks files which others of its table may have. A Lender soon opens that table again.
+type OneOfSeveral struct{ Copy }
+
 // TableOf names the table of a job's seal. Jobs that share a table have the same bytes under each entry, whatever files they have selected.
 // It returns zero for a job that neither lends nor borrows.
 func TableOf(j *job.Job) dataset.Hash {

@@ -37,8 +37,8 @@ const (
 	mostOpen = 2
 	// keptOpen is how long the list of a kept version's files stays in memory after its last borrower has gone.
 	keptOpen = 30 * time.Second
-	// reopenAfter is how long a kept version that could not be opened is left alone. The fault may pass.
-	reopenAfter = 5 * time.Second
+	// reopenAfter is how long a kept version that is OneOfSeveral, or could not be opened, stands for its table. Another try may give more.
+	reopenAfter = 10 * time.Second
 	// idleLimit ends a call on which the borrower has neither asked for anything nor taken anything.
 	idleLimit = time.Minute
 	// pause is longer than a borrower needs to call again, or to send its next request.
@@ -263,7 +263,7 @@ func (l *Lender) copyOf(o *offer) Copy {
 			if err == nil && TableOf(c.Job()) != o.table {
 				err = errors.New("the copy is of another release")
 			}
-			if err != nil {
+			if _, others := c.(OneOfSeveral); others || err != nil {
 				time.AfterFunc(reopenAfter, func() {
 					l.mu.Lock()
 					defer l.mu.Unlock()

@@ -27,9 +27,11 @@ type Size struct {
 
 func (s Size) memory() int64 { return syncMemory + fileMemory*int64(s.Files) }
 
-// FollowDisk tells the queue how to find out whether the dataset's sync is working on the disk, as it does before and after it fetches.
+// FollowDisk tells the queue which disk the dataset is on, and how to find out whether its sync is working there, as it does before and after it fetches.
 // busy is called from other goroutines, and with no lock held.
-func (p *Place) FollowDisk(busy func() bool) { p.locked(func() { p.diskBusy = busy }) }
+func (p *Place) FollowDisk(device uint64, busy func() bool) {
+	p.locked(func() { p.device, p.diskBusy = device, busy })
+}
 
 // readDisks finds out which syncs are at work. It follows readMeters.
 func (q *Queue) readDisks() {
@@ -49,16 +51,25 @@ func (q *Queue) readDisks() {
 }
 
 // hasMemory reports whether the syncs that p must give way to leave some of the budget, or are all too slow to wait for. As on the link, those
-// of a lower priority do not count, and nor do those beside which p is too small to matter. None counts for more than half, so none alone holds up another.
+// of a lower priority do not count, and nor do those beside which p is too small to matter. No sync counts for more than half, and nor
+// does any other disk, so none alone holds up another.
 func (q *Queue) hasMemory(p *Place) bool {
 	held, budget, youngest := int64(0), int64(workingMemory), overdraftGap
 	if p.hurried {
 		budget = hurriedMemory
 	}
+	byDisk := map[uint64]int64{}
 	for _, other := range q.places {
 		if other != p && other.atWork && other.priority >= p.priority && other.memory/dwarfs <= p.wants.memory() {
-			held, youngest = held+min(other.memory, budget/2), min(youngest, time.Since(other.began))
+			byDisk[other.device] += min(other.memory, budget/2)
+			youngest = min(youngest, time.Since(other.began))
 		}
+	}
+	for device, memory := range byDisk {
+		if device != p.device {
+			memory = min(memory, budget/2)
+		}
+		held += memory
 	}
 	return held < budget || youngest == overdraftGap
 }

@@ -40,7 +40,7 @@ func newMachine(datasets int, nameOf func(n int) int) *machine {
 func (m *machine) sync(awaitPeers func(n int), work time.Duration) {
 	for n, p := range m.places {
 		var busy atomic.Bool
-		p.FollowDisk(busy.Load)
+		p.FollowDisk(0, busy.Load)
 		m.working.Go(func() {
 			<-p.Granted()
 			close(m.begun[n])
@@ -92,6 +92,22 @@ func TestSyncsOnADiskThatHangsHoldUpNoOtherForEver(t *testing.T) {
 			if <-m.begun[fit+late]; time.Since(began).Round(time.Second) != time.Duration(late+1)*overdraftGap {
 				t.Errorf("dataset %d began after %v", fit+late, time.Since(began))
 			}
+		}
+		m.wait()
+	})
+}
+
+func TestADiskThatHangsHoldsUpNoSyncOnAnother(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
+		m := newMachine(24, inOrder)
+		m.sync(func(int) {}, 3*overdraftGap)
+		time.Sleep(10 * time.Second)
+		p, asked := m.places[0].queue.Add("sound", 0), time.Now()
+		p.FollowDisk(1, func() bool { return false })
+		p.Look()()
+		p.Wait(smallFiles)
+		if <-p.Granted(); time.Since(asked) > 2*checkEvery {
+			t.Errorf("it waited %v", time.Since(asked))
 		}
 		m.wait()
 	})

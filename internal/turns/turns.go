@@ -63,6 +63,7 @@ type Place struct {
 	hurried bool      // that version does not wait for the link
 	sync    *running  // nil unless one is under way
 
+	device   uint64
 	diskBusy func() bool
 	began    time.Time // the last sync
 	memory   int64     // that it takes

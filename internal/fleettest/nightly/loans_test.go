@@ -124,6 +124,25 @@ func TestABorrowerPiecesAReleaseTogetherFromDamagedCopies(t *testing.T) {
 	})
 }
 
+func TestAReleaseThatIsKeptUnderSeveralSelectionsIsLentFromAll(t *testing.T) {
+	for name, selections := range map[string][]string{"whole and narrow": {"**", "/db"}, "two parts": {"/large", "/db"}} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				r, p, follower := releaser{f, []string{"--release", "current", "--every", "2s"}}, f.Peers[0], f.Followers(1)[0]
+				r.publish("A", "A")
+				for n, selection := range selections {
+					if n > 0 {
+						p.Stop()
+					}
+					p.Agent(append(r.flags, "--include", selection)...).Await(`"event":"switched"`)
+				}
+				follower.Get("--release", "A", "--include", "/large").AwaitExit(0)
+				r.expectPart(follower.Out, "large")
+			})
+		})
+	}
+}
+
 func TestAMemberThatLostItsDiskGetsBothReleasesOfARolloutThoughTheOnlyCopyIsDamaged(t *testing.T) {
 	runReleases(t, 2, []string{"--beta", "0"}, func(r releaser) {
 		r.publish("B", "B", "--no-switch")
