@@ -9,6 +9,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -121,4 +122,39 @@ func TestAListOnAnUnchangedFileIsRecordedBeforeTheFileChanges(t *testing.T) {
 	equal(t, "while it is unchanged", at.access("a/same"), denying)
 	at.finish(newJob("3", dataset.File{Name: "a/same", Size: 21}))
 	equal(t, "once it has changed", at.access("a/same"), denying)
+}
+
+func TestARenamedFileBringsNoGrantAlongAndIsOpenedToNobody(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rules           string
+		renamed, undone fs.FileMode // its mode after the rename, and in a later version without the rules
+	}{
+		"out of an opened folder": {"old/** file-mode=666", 0o644, 0o644},
+		"out of a closed folder":  {"old/** file-mode=600", 0o600, 0o600},
+		"within a closed copy":    {"** file-mode=600", 0o600, 0o644},
+	} {
+		t.Run(name, func(t *testing.T) {
+			at, mem := inMemory(t)
+			rule := func(text string) {
+				path := state.Overrides.In(state.Dir(at.out))
+				must(t, disk.Replace(mem, path, path+disk.TempSuffix, func(f disk.File) error { _, err := f.WriteAt([]byte(text+"\n"), 0); return err }))
+			}
+			first := newJob("2", dataset.File{Name: "old/f", Size: 9})
+			at.finish(newJob("1", dataset.File{Name: "old/f", Size: 9}))
+			rule(c.rules)
+			at.finish(first)
+			next := newJob("3", dataset.File{Name: "new/f", Size: 9})
+			next.contents = first.contents
+			s, _ := at.open(next)
+			_, err := s.Adopt(0, at.out+"/old/f", true)
+			must(t, err)
+			s.Record(next.piece(0))
+			must(t, errors.Join(s.Publish(), s.Close()))
+			at.hasModes(map[string]fs.FileMode{"new/f": c.renamed})
+			rule("other mode=600")
+			at.finish(newJob("4", dataset.File{Name: "new/f", Size: 9, Version: "4"}))
+			at.hasModes(map[string]fs.FileMode{"new/f": c.undone})
+		})
+	}
 }

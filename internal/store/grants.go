@@ -33,6 +33,7 @@ type accessPlan struct {
 	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
 	// withheldByID has the bits that the source has taken from those files.
 	withheldByID func() map[uint64]fs.FileMode
+	newFile      func() (disk.Access, error) // probeNewFile, once
 	mu           sync.Mutex
 	protected    []uint64 // those that lose their write bits, because the new copy shares them
 }
@@ -64,6 +65,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 		return p, err
 	}
 	p.indexLast()
+	p.newFile = sync.OnceValues(p.probeNewFile)
 	// Folders come first. The files follow in order of name, which suits the receipt.
 	if err = s.eachFolder(p.addFolder); err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
@@ -316,8 +318,44 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		parent, _ := p.grants.Get(disk.Parent(name))
 		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
 		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
+		if !folder && (p.lastAt || info.Links > 1) {
+			return p.asNew(name, g, parent.Left)
+		}
 	}
 	return g, nil
+}
+
+// asNew takes from the grant of a new name whatever its file may have been given under another. It gets the Base of a new file in its folder.
+// But a rename opens nothing: what the file was denied stays denied, by its Base if the overrides do not see to that.
+func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, error) {
+	base, err := p.newFile()
+	fresh := g
+	fresh.Base = base.Within(folder, false)
+	if fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL); err != nil || fresh == g {
+		return g, err
+	}
+	const write disk.Use = 2
+	had, gets := p.last.rules.Apply(g.entry(name)), p.last.rules.Apply(fresh.entry(name))
+	if gets.Exceeds(disk.Read, had, disk.Read) || gets.Exceeds(write, had, write) {
+		fresh.Base = fresh.Base.Intersect(g.Base)
+		fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL)
+	}
+	return fresh, nil
+}
+
+// accessTrial is in the state folder for a moment.
+const accessTrial state.Name = "access" + disk.TempSuffix
+
+// probeNewFile returns the access that a file gets when it is made on the stage.
+func (p *accessPlan) probeNewFile() (disk.Access, error) {
+	f, err := disk.Create(p.fs, p.path(accessTrial))
+	if err != nil {
+		return disk.Access{}, disk.Explain(err)
+	}
+	f.Close()
+	defer p.fs.Remove(p.path(accessTrial)) // or else the next Open does
+	_, a, _, err := accessAt(p.fs, p.path(accessTrial), "")
+	return a, err
 }
 
 // apply saves what was noticed in the last copy, and gives everything on the stage its access. The next sync makes that durable.
