@@ -12,7 +12,8 @@ import (
 // Two processes that each took half of a disk with room for one copy would both fail for good. So on a tight disk a job
 // takes the room for all the files that it has yet to begin, in one call, or else none of it. That pledge is part of the held room (see room.go),
 // and each file takes its share as it is begun. The disk itself is then the account, for any users and containers.
-// A job that gets no pledge goes on without, since it may need less than it thinks, but it cannot take what another has been pledged.
+// Inodes cannot be held, so a job enters those in the disk's account; see account.go.
+// A job that gets no pledge goes on without, since it may need less than it thinks, but it keeps clear of what another has been pledged.
 
 // tightBelow is how many times its need a disk must have free for a job to go without a pledge.
 const tightBelow = 4
@@ -23,8 +24,9 @@ const pledgeTries, pledgePause = 4, 20 * time.Millisecond
 // It is for a job that has taken all that it can from older copies.
 func (s *Store) Pledge() {
 	s.room.pledging.Do(func() {
-		free := disk.FreeSpaceIn(s.fs, s.dir).Bytes
-		if s.Borrows() || free/tightBelow > s.layout.Bytes()+int64(s.layout.Files.Len())*disk.Block {
+		free, files := disk.FreeSpaceIn(s.fs, s.dir), int64(s.layout.Files.Len())
+		ample := disk.Space{Bytes: free.Bytes / tightBelow, Inodes: free.Inodes / tightBelow}
+		if s.Borrows() || (disk.Space{Bytes: s.layout.Bytes() + files*disk.Block, Inodes: 2 * files}).Fits(ample) {
 			return
 		}
 		unbegun := bitset.New(s.layout.Files.Len())
@@ -32,25 +34,38 @@ func (s *Store) Pledge() {
 			_, _, placed := s.files.place(file)
 			unbegun.Put(file, !placed)
 			return !placed
-		}).Bytes
-		if need == 0 || need < free/tightBelow {
+		})
+		if need.Fits(ample) {
 			return
 		}
-		r := &s.room
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		for try := 0; try < pledgeTries && need+logRoom <= free; try++ {
-			bytes := min(need+need/16, free-logRoom) // the records and folders take room too
-			if r.hold(r.claimed+logRoom+bytes) == nil {
-				r.unbegun = unbegun
-				r.pledged.Store(bytes)
-				return
-			}
-			time.Sleep(rand.N(pledgePause << try)) // two jobs that ask at one moment may each get a part, and fail
-			free = disk.FreeSpaceIn(s.fs, s.dir).Bytes
+		e := s.openBooking(need, unbegun)
+		defer s.room.booking.Store(e)
+		defer e.account.TakeTurn()()
+		if free = disk.FreeSpaceIn(s.fs, s.dir); e.fitsInodes(free) && (need.Bytes <= ample.Bytes || s.holdPledge(need.Bytes, unbegun)) {
+			e.enter()
+		} else if need.Bytes > free.Bytes {
+			e.floor = free.Bytes / 2
 		}
-		r.shortfall = need - free
 	})
+}
+
+// holdPledge reports whether it has got so many bytes.
+func (s *Store) holdPledge(need int64, unbegun bitset.Set) bool {
+	r, free := &s.room, disk.FreeSpaceIn(s.fs, s.dir).Bytes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for try := 0; try < pledgeTries && need+logRoom <= free; try++ {
+		bytes := min(need+need/16, free-logRoom) // the records and folders take room too
+		if r.hold(r.claimed+logRoom+bytes) == nil {
+			r.unbegun = unbegun
+			r.pledged.Store(bytes)
+			return true
+		}
+		time.Sleep(rand.N(pledgePause << try)) // two jobs that see different mount points may each get a part, and fail
+		free = disk.FreeSpaceIn(s.fs, s.dir).Bytes
+	}
+	r.shortfall = need - free
+	return false
 }
 
 // MakeRoom makes sure of the space for a piece, so that a full disk is found before the vault is paid for it.
@@ -64,6 +79,8 @@ func (s *Store) MakeRoom(piece int) error {
 	r := &s.room
 	if refusal := r.refusal.Load(); refusal != nil && disk.FreeSpaceIn(s.fs, s.dir).Bytes < r.shortfall {
 		return *refusal
+	} else if err := r.booking.Load().keepClear(); err != nil {
+		return disk.Explain(err)
 	}
 	err := s.claimRoom(piece)
 	if disk.Full(err) {
@@ -74,9 +91,18 @@ func (s *Store) MakeRoom(piece int) error {
 
 // redeem gives the files of a piece their share of the pledge, just before they are begun.
 func (s *Store) redeem(piece int) {
+	if r := &s.room; s.takeShare(piece) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.shrink()
+	}
+}
+
+// takeShare takes a piece's share out of the pledge, and reports whether there was any. Its blocks are still held.
+func (s *Store) takeShare(piece int) bool {
 	r := &s.room
 	if r.pledged.Load() == 0 {
-		return
+		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -87,15 +113,22 @@ func (s *Store) redeem(piece int) {
 			share += RoomFor(dataset.ListOf([]dataset.File{s.layout.Files.At(e.File)}), s.policy.Holes, func(int) bool { return true }).Bytes
 		}
 	}
-	r.draw(share)
+	r.pledged.Add(-min(share, r.pledged.Load()))
+	return share > 0
 }
 
 // draw gives back some of the pledge. The caller holds mu.
 func (r *room) draw(bytes int64) {
 	if bytes = min(bytes, r.pledged.Load()); bytes > 0 {
-		if keep := r.pledged.Add(-bytes) + r.claimed + logRoom; keep < r.held {
-			_ = r.hold(keep) // or else the next release does
-		}
+		r.pledged.Add(-bytes)
+		r.shrink()
+	}
+}
+
+// shrink gives back what is neither pledged nor claimed. The caller holds mu.
+func (r *room) shrink() {
+	if keep := r.pledged.Load() + r.claimed + logRoom; keep < r.held {
+		_ = r.hold(keep) // or else the next release does
 	}
 }
 
