@@ -21,7 +21,8 @@ type booking struct {
 	account *disk.Account
 	// floor is the free room that a job with no pledge leaves to those that have one. Their shares are free for a moment before they are
 	// written. It is half of what the job found, since its own pieces take their room twice for a while: as a claim, and in their files.
-	floor int64
+	floor    int64
+	claiming sync.Mutex // held from a look at the floor until the claim is made
 
 	mu            sync.Mutex
 	entered       bool

@@ -38,13 +38,13 @@ func (s *Store) Pledge() {
 		if need.Fits(ample) {
 			return
 		}
-		e := s.openBooking(need, unbegun)
-		defer s.room.booking.Store(e)
-		defer e.account.TakeTurn()()
-		if free = disk.FreeSpaceIn(s.fs, s.dir); e.fitsInodes(free) && (need.Bytes <= ample.Bytes || s.holdPledge(need.Bytes, unbegun)) {
-			e.enter()
-		} else if need.Bytes > free.Bytes {
-			e.floor = free.Bytes / 2
+		b := s.openBooking(need, unbegun)
+		defer s.room.booking.Store(b)
+		defer b.account.TakeTurn()()
+		if free = disk.FreeSpaceIn(s.fs, s.dir); b.fitsInodes(free) && (need.Bytes <= ample.Bytes || s.holdPledge(need.Bytes, unbegun)) {
+			b.enter()
+		} else if need.Bytes > ample.Bytes {
+			b.floor = free.Bytes / 2
 		}
 	})
 }
@@ -77,6 +77,10 @@ func (s *Store) MakeRoom(piece int) error {
 	}
 	s.Pledge()
 	r := &s.room
+	if b := r.booking.Load(); b != nil && b.floor > 0 { // or else many pieces could pass the floor on one look
+		b.claiming.Lock()
+		defer b.claiming.Unlock()
+	}
 	if refusal := r.refusal.Load(); refusal != nil && disk.FreeSpaceIn(s.fs, s.dir).Bytes < r.shortfall {
 		return *refusal
 	} else if err := r.booking.Load().keepClear(); err != nil {
