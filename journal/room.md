@@ -28,7 +28,12 @@ and the two took turns at failing for 35 seconds. The winner now counts its reco
 - A sync that gives up saved files to break a jam buys them again.
 - On a tight disk, a sync takes its room at its start and not as it goes.
 
-**What is left.** Two `get`s of 60 MB began together on ext4 with room for 100 MB. With files of 2 MB, one finished in 8 trials of 8, against 1 of 4 before. With files of 100 kB it was 3 of 8, against 1 of 4.
-There the loser takes the disk to its last block, and a write of the winner then fails although it has given back room for it. That needs writes that go into the held blocks themselves.
-A command that is refused a reservation gets no room if it does not say so, or if over a tenth of the disk is free.
-Between separate processes no inodes are held, and nothing under a quota or on a disk that cannot reserve blocks. One process never deletes another's versions.
+**Small files and inodes.** Two `get`s of 60 MB began together on a disk with room for 100 MB. With files of 10 or 100 kB, both failed in 21 trials of 64 on ext4 and tmpfs, and in all 32 where inodes were the limit.
+The loser took the disk to its last block, and so got the shares that the winner gave back just before it wrote them.
+
+A small file's share now stays held until its write. A job with a pledge also makes an entry in the disk's account, which is a set of read locks on the mount point, each as long as the inodes that its job still needs.
+Nobody waits for those locks, so two members of one fleet cannot wait for each other. While another process has an entry, a job with no pledge uses at most half of the free blocks, and none of the inodes unless both fit.
+Both then failed in none of 64 trials with small files, and none of 32 for inodes. The cost is that such a job can fail although it would have fitted, if it needs far less than its estimate.
+
+**What is left.** A command that is refused a reservation gets no room if it does not say so, or if over a tenth of the disk is free.
+Between separate processes nothing is held under a quota, and no blocks on a disk that cannot reserve them. Containers that see different mount points share no account. One process never deletes another's versions.

@@ -8,6 +8,8 @@
 
 **Fix.** Each fact, and each hash of the vault's, records the mount of its file's own disk. The disk is found by `stat`, since a name may lead through a link.
 
-**Cost.** A source with such a disk takes one more `stat` for each file in each sync. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
+**Cost.** The files of an inner disk are read again after each new mount of it, even a clean one, as those of the top disk are. Only root could tell the two apart.
+An outside check forbade that read, and [was corrected](../outside-checks/unmounted-subfolder-empties-copy.patch) to allow it once.
+A source with such a disk takes one more `stat` for each file in each sync. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
 
 **Tests.** `TestAChangeTimeProvesAFileOnlyWithinOneMount`, `TestAFileGoesByTheMountOfItsOwnDisk` and `TestAVersionOutlastsAMountOnlyWithItsBytes`.
