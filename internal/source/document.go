@@ -183,8 +183,6 @@ func (d *Document) download(f *fetched, body io.ReadCloser, limit int64, paid *c
 		return fmt.Errorf("%w: %s has over %d bytes; %w", ErrUnsupported, d.url, limit, ErrTooLong)
 	} else if last := d.last.Load(); last != nil && last.Sum == f.Sum {
 		f.untold, f.Trust = last.untold, readTwice
-	} else if f.Edition.Size < 0 && f.Edition.Proves { // an answer with no length may have been cut
-		f.Trust = suspect
 	}
 	f.untold.Add(1)
 	return nil

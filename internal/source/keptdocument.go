@@ -66,6 +66,9 @@ func (d *Document) IsEmpty() bool { return d.last.Load() == nil }
 // Recall gives an empty document the download of an earlier run, unless its text is damaged. That is then as after Forget.
 func (d *Document) Recall(was Download, text io.Reader) {
 	f := fetched{Download: Download{Edition: was.Edition, Trust: was.Trust}}
+	if was.Trust == readOnce && was.Edition.Size < 0 { // an answer with no length may have been cut
+		f.Trust = suspect
+	}
 	if err := f.fill(io.LimitReader(text, was.Size)); err == nil && f.Sum == was.Sum {
 		d.last.CompareAndSwap(nil, &f)
 	}
