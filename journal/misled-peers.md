@@ -110,7 +110,7 @@ also blames the seal if more than f members complain or do not answer, and one o
 
 - Another member complains too, or f is 0. Once the fleet has delivered a piece that this member could
   not read, it takes more than f complaints, or k-f if that is fewer.
-- It has heard from no member in this run, and has another member's report on record, so its fleet may have failed and left.
+- It has heard from no member in this run, and either all the others may be faulty, or it has another member's report on record, so that its fleet may have failed and left.
 - It has `--overdraft`, which tells it not to wait for the fleet.
 
 So a single stale member that has met its fleet outwaits any outage, pause or restart of the others.

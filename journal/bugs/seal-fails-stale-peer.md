@@ -21,7 +21,7 @@ We had feared that, with no hash, the member would say `done` on the seal's word
 **A last fix** (stale-peer-fails-alone). A stale member still failed if it started over 30 s before every other, since one that is run alone under a wrong seal sees just the same. But no timeout may fail a member that its fleet would finish.
 It now waits and says why, unless it has `--overdraft`, or another member's report is on its record. So a member that first starts after its fleet has failed and left waits too, as it would under a sound seal.
 
-**Left.** Two stale members can fail, if the rest go away before delivering a first piece. The failure is clear, loses nothing, and fails no sound member.
+**Left.** If `--beta` lets all the other members fail, a lone member is a whole fleet and must report a wrong seal, so it still fails. Two stale members can fail, if the rest go away before delivering a first piece. The failure is clear, loses nothing, and fails no sound member.
 
 **Test.** `TestAPeerBehindAStaleCacheFinishesUnderASeal` failed before. `TestDrawnNightsWithStalePeersUnderASeal` draws faults around such members, and `TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet` keeps the error.
 `TestAStalePeerOutwaitsAFleetThatItHasYetToMeet` was expected to fail. The lone member of the test before it, and of `TestOneNodeThatBlamesASoundSealFailsNoOther`, now has an overdraft.
