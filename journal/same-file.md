@@ -27,7 +27,7 @@ One such note was chosen over restating each fact, which would write the log ane
 **Costs.** `mete vault` reads each file of a local disk once after it starts, before it first lists or serves that file, and again when the file changes. It hashes on all cores, and skips holes. On four cores the first listing of a cached file of 2 GB took 0.66 s and not 0.001 s, and that of 50,000 small files 0.35 s as before (one run each).
 A `get` or an agent whose source is a path on a local disk, with no seal, reads it all again after a restart of the machine. The first publish after a restart reads every file.
 
-**Not covered.** An NFS client cannot see that its server has lost power. [No fix is possible there](bugs/unseen-power-cut-hides-edit.md). A disk that is mounted inside a source [counts for its own files](bugs/inner-disk-hides-edit.md).
+**Not covered.** An NFS client cannot see that its server has lost power. [No fix is possible there](bugs/unseen-power-cut-hides-edit.md). A disk that is mounted inside a source [counts for the vault and for a seal](bugs/inner-disk-hides-edit.md), but for a node only a restart of the machine does.
 
 ## Bytes that only a hash has led to
 

@@ -66,7 +66,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	}
 	subject.SkipsDenied = s.skipDenied || s.followsSkip
 	if s.source != nil && s.folder == nil {
-		mount, err := source.MountOf(ctx, s.source, dataset.List{})
+		mount, err := source.MountOf(ctx, s.source)
 		if subject.Mounted = mount.Whole(); err != nil {
 			return err
 		}

@@ -1,10 +1,6 @@
 package dataset
 
-import (
-	"cmp"
-	"fmt"
-	"strings"
-)
+import "fmt"
 
 // A Mount is the time for which the local disks of a source have stayed mounted. A version that is made of a change time proves
 // nothing outside it, since a power cut can keep a write and lose its time. The zero value is for any other source.
@@ -12,10 +8,8 @@ type Mount struct {
 	// ID is that of the disk which holds the source's top.
 	ID uint64
 	// Disks has the ID of each other local disk that is mounted inside the source, by device.
-	// Each file goes by its own disk, so one that has been away costs the others nothing.
+	// A node's facts go by ID alone, which a restart of the machine renews, so that a disk that has been away is not bought again.
 	Disks map[uint64]uint64
-	// Names has the IDs that Place has noted, by a file's name or by that of its folder with a final "/".
-	Names map[string]uint64
 	// Booted is when the machine started, in Unix seconds.
 	Booted int64
 }
@@ -28,20 +22,6 @@ func (m Mount) On(device uint64) uint64 {
 	return m.ID
 }
 
-// Place notes the device of a file. Names must not be nil.
-func (m Mount) Place(name string, device uint64) {
-	if id, known := m.Names[folderOf(name)]; !known {
-		m.Names[folderOf(name)] = m.On(device)
-	} else if id != m.On(device) {
-		m.Names[name] = m.On(device)
-	}
-}
-
-func folderOf(name string) string { return name[:strings.LastIndexByte(name, '/')+1] }
-
-// Of returns the ID for a file.
-func (m Mount) Of(name string) uint64 { return cmp.Or(m.Names[name], m.Names[folderOf(name)], m.ID) }
-
 // Whole returns an ID that changes with that of any of the disks.
 func (m Mount) Whole() uint64 {
 	whole := m.ID
@@ -51,10 +31,10 @@ func (m Mount) Whole() uint64 {
 	return whole
 }
 
-// Covers reports whether a file's version that was listed at some time, in the mount with some ID, means the same in this one.
+// Covers reports whether a version that was listed at some time, in the mount with some ID, means the same in this one.
 // The ID is zero in the records of earlier releases. See facts.FirstMounted for what else bounds those.
-func (m Mount) Covers(name string, id uint64, listed int64) bool {
-	return m.ID == 0 || id == m.Of(name) || id == 0 && listed >= m.Booted
+func (m Mount) Covers(id uint64, listed int64) bool {
+	return m.ID == 0 || id == m.ID || id == 0 && listed >= m.Booted
 }
 
 // WithSum lengthens a version that is made of a change time by a hash of its file's bytes, so that it holds in every Mount.

@@ -54,7 +54,7 @@ func (d *Depot) Witness(p Policy) (err error) {
 	w := &d.witness
 	if w.log, err = facts.Open(d.Folder()); err != nil {
 		return err
-	} else if err = d.noteFirstMount(p.Mount.Whole()); err != nil {
+	} else if err = d.noteFirstMount(p.Mount.ID); err != nil {
 		return err
 	}
 	w.terms, w.common, w.risky, w.idle = p.Terms(), Evidence(d.job, p), d.job.RestsOnOrders(), d.IsPublished()
@@ -97,7 +97,6 @@ func (d *Depot) evidence(kind facts.Kind, file int, at int64) *facts.Evidence {
 	why, marks := w.common, d.Marks()
 	hashed := j.Files.At(file).Checksum.Trusted()
 	why.Kind, why.At, why.Exposed = kind, at, marks.Exposed
-	why.Mount = w.terms.Mount.Of(j.Files.Ref(file).Name)
 	why.ExactReads = j.Declaration.ExactReads
 	why.Guarded = !j.Unguarded(file) && !(j.LeftToReader(file) && why.Seal == 0)
 	if kind == facts.Read || kind == facts.Unopposed {

@@ -83,7 +83,7 @@ func NewJudge(j *job.Job, t Terms, retractions []Retraction) *Judge {
 	judge := &Judge{Terms: t.For(j), job: j, seal: SealOf(j), byName: map[string]*named{}}
 	for _, r := range retractions {
 		if r.Why == FirstMounted {
-			if uint64(r.Job) != t.Mount.Whole() {
+			if uint64(r.Job) != t.Mount.ID {
 				judge.Mount.Booted = math.MaxInt64
 			}
 			continue

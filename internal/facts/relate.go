@@ -67,7 +67,7 @@ func (j *Judge) Replaced(file int, f Fact) bool {
 
 func (j *Judge) sameVersion(file int, f Fact) bool {
 	is := j.job.Files.At(file)
-	if !j.Mount.Covers(is.Name, f.Why.Mount, f.Why.Listed) {
+	if !j.Mount.Covers(f.Why.Mount, f.Why.Listed) {
 		return false
 	} else if f.File.Object != is.Object && f.Why.Host == j.Host && job.OwnObject(f.File, f.Why.OwnTop) == job.OwnObject(&is, j.job.OwnTop) { // --canonical has only given it another name
 		is.Object = f.File.Object

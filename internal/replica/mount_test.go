@@ -13,18 +13,12 @@ import (
 func TestAChangeTimeProvesAFileOnlyWithinOneMount(t *testing.T) {
 	t.Parallel()
 	earlier, later := time.Now().Unix()-3600, time.Now().Unix()+3600
-	inner := func(id uint64, name string) dataset.Mount {
-		return dataset.Mount{ID: 1, Disks: map[uint64]uint64{8: id}, Names: map[string]uint64{name: id}}
-	}
 	for name, c := range map[string]struct {
 		was, is dataset.Mount
 		keeps   bool
 	}{
 		"the same mount":                     {dataset.Mount{ID: 1}, dataset.Mount{ID: 1}, true},
 		"another mount":                      {dataset.Mount{ID: 1}, dataset.Mount{ID: 2}, false},
-		"the same mount of an inner disk":    {inner(3, "a"), inner(3, "a"), true},
-		"another mount of an inner disk":     {inner(3, "a"), inner(5, "a"), false},
-		"another mount of some other disk":   {inner(3, "b/"), inner(5, "b/"), true},
 		"an earlier release, in this boot":   {dataset.Mount{}, dataset.Mount{ID: 2, Booted: earlier}, true},
 		"an earlier release, in a past boot": {dataset.Mount{}, dataset.Mount{ID: 2, Booted: later}, false},
 	} {
@@ -60,13 +54,18 @@ func TestFactsThatNameNoMountCountOnlyInTheFirstThatIsRecorded(t *testing.T) {
 	}
 }
 
-// The file has new bytes under its old version, and nothing that this machine can see has changed.
+// The file has new bytes under its old version, and nothing tells that from a disk that has only been away.
 func TestAPowerCutThatLeavesNoSignHidesNoEdit(t *testing.T) {
 	t.Parallel()
-	for name, mount := range map[string]dataset.Mount{"behind NFS": {}, "before the first run that records a mount": {ID: 3, Booted: 1}} {
+	inner := func(id uint64) dataset.Mount { return dataset.Mount{ID: 1, Disks: map[uint64]uint64{8: id}} }
+	for name, mounts := range map[string][2]dataset.Mount{
+		"behind NFS": {},
+		"before the first run that records a mount": {{}, {ID: 3, Booted: 1}},
+		"on a disk inside the source":               {inner(3), inner(5)},
+	} {
 		j := newJob(t, oneFile)
-		out := save(t, j, 10, true)
-		_, err := takeUp(t.Context(), out, j, depot.Policy{Mount: mount}, nil)
+		out := saveUnder(t, j, depot.Policy{Mount: mounts[0]}, 10, true)
+		_, err := takeUp(t.Context(), out, j, depot.Policy{Mount: mounts[1]}, nil)
 		if check(t, err); open(t, out).hasSettled(0) {
 			err = errors.New("the old bytes are kept after a power cut " + name)
 		}

@@ -155,7 +155,6 @@ func (s *span) verdictOn(c *candidate, covering []facts.Fact) chunk {
 // evidence returns that of what the import itself has found.
 func (b *fileImport) evidence(kind facts.Kind) *facts.Evidence {
 	why := b.common
-	why.Mount = b.policy.Mount.Of(b.is.Name)
 	why.Kind, why.Mirrored = kind, b.job.Mirrored && b.is.Checksum.Trusted() && why.Seal == 0
 	return &why
 }

@@ -4,12 +4,12 @@
 
 **Found by.** A model, from reading the code. It was then played on real processes.
 
-**Cause.** Only the mount of the top disk counted, since one ID for all disks made a tree cost a whole read whenever one had been away.
+**Cause.** Only the mount of the top disk counted, and a restart of the machine.
 
-**Fix.** Each fact, and each hash of the vault's, records the mount of its file's own disk. The disk is found by `stat`, since a name may lead through a link.
+**Fix.** Each hash of the vault's records the mount of its file's own disk. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
 
-**Cost.** The files of an inner disk are read again after each new mount of it, even a clean one, as those of the top disk are. Only root could tell the two apart.
-An outside check forbade that read, and [was corrected](../outside-checks/unmounted-subfolder-empties-copy.patch) to allow it once.
-A source with such a disk takes one more `stat` for each file in each sync. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
+**Left.** A sync from the path still keeps the old bytes, until the machine restarts. Commit bfd46ef9 mended that too, by recording each file's own disk in its facts, and that part was undone.
+Only root can tell a cut from a clean unmount, so a node must read the disk again after both or after neither. And [a disk that has been away must cost no reads](unmounted-subfolder-empties-copy.md).
+See [unseen-power-cut-hides-edit](unseen-power-cut-hides-edit.md).
 
-**Tests.** `TestAChangeTimeProvesAFileOnlyWithinOneMount`, `TestAFileGoesByTheMountOfItsOwnDisk` and `TestAVersionOutlastsAMountOnlyWithItsBytes`.
+**Tests.** `TestAVersionOutlastsAMountOnlyWithItsBytes`. `TestAPowerCutThatLeavesNoSignHidesNoEdit` is marked for what is left.

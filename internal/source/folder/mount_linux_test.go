@@ -1,14 +1,10 @@
 package folder
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"mete/internal/dataset"
 )
 
 func TestAMountCoversTheLocalDisksOfATreeAndNoOthers(t *testing.T) {
@@ -28,23 +24,5 @@ func TestAMountCoversTheLocalDisksOfATreeAndNoOthers(t *testing.T) {
 	}
 	if _, below, _ := localDevices(table, "/data"); !slices.Equal(below, []uint64{unix.Mkdev(8, 3)}) {
 		t.Errorf("the disks below /data are %x", below)
-	}
-}
-
-func TestAFileGoesByTheMountOfItsOwnDisk(t *testing.T) {
-	dir := t.TempDir()
-	var other unix.Stat_t
-	err := errors.Join(unix.Stat("/proc/self/status", &other), os.WriteFile(dir+"/a", nil, 0o644), os.WriteFile(dir+"/z", nil, 0o644),
-		os.Symlink("/proc/self/status", dir+"/file"), os.Symlink("/proc/self", dir+"/folder"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	const top, inner, none = 3, 5, 1
-	files := []dataset.File{{Name: "a"}, {Name: "file"}, {Name: "folder/stat"}, {Name: "folder/status"}, {Name: "gone"}, {Name: "z"}}
-	m, err := (&Root{folder: dir}).place(t.Context(), dataset.Mount{ID: top, Disks: map[uint64]uint64{other.Dev: inner}}, dataset.ListOf(files))
-	for i, want := range []uint64{top, inner, inner, inner, none, top} {
-		if got := m.Of(files[i].Name); got != want || err != nil {
-			t.Errorf("%s is in mount %d and not %d (%v)", files[i].Name, got, want, err)
-		}
 	}
 }

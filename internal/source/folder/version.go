@@ -81,27 +81,6 @@ func (r *Root) Mount() dataset.Mount {
 	return *m
 }
 
-// place notes the disk of each of some files, if the Root has several. A name does not show that, since it may lead through a link.
-func (r *Root) place(ctx context.Context, m dataset.Mount, files dataset.List) (dataset.Mount, error) {
-	if len(m.Disks) == 0 {
-		return m, nil
-	}
-	m.Names = map[string]uint64{}
-	for f := range files.Values() {
-		var st unix.Stat_t
-		if ctx.Err() != nil {
-			return dataset.Mount{}, context.Cause(ctx)
-		} else if !f.Mode.IsRegular() {
-			continue
-		} else if unix.Stat(r.folder+"/"+r.single+f.Name, &st) == nil {
-			m.Place(f.Name, uint64(st.Dev))
-		} else {
-			m.Names[f.Name] = 1 // which is no disk's
-		}
-	}
-	return m, nil
-}
-
 // Device returns that of the file's disk.
 func (f *File) Device() uint64 { return f.device }
 
