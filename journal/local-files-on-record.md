@@ -21,3 +21,9 @@ So a file is passed over if the stage, or one of the three latest copies beside 
 
 **Tests that changed.** Two fleet tests expected files that were never carried to be deleted, and now expect them to be set aside.
 `TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers` now expects a file that a snapshot links to be hashed too.
+
+**When another version comes into use during the wait.** `--prepare` turns one version's local files into the next one's, by the list of changes. The files of a third version fit neither.
+We could have carried only what changed in the third after it came into use. But an index that a hook or a user builds there is such a change, and describes the wrong data too.
+We could also have made a new folder each time, which copies the dataset on a disk without clones. So the run is undone in place and made again, and only a version that a job holds gets a new folder.
+The record of the copies already names their version. One new note says what the run changed, so that a file which somebody wrote afterwards is set aside and not replaced.
+The cost is a second run of the command before that switch. Without `--local` nothing is mixed, so the command does not run again.

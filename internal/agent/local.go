@@ -81,7 +81,19 @@ func (a *agent) trip(from, to version) (*carry.Trip, error) {
 		return false
 	}
 	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken),
-		Shown: a.versions.turnOf(to) > 0, Released: releasedIn(now.files), Skipped: skipped}, nil
+		Shown: a.versions.turnOf(to) > 0 || a.lostLocal(from), Released: releasedIn(now.files), Skipped: skipped}, nil
+}
+
+// lostLocal reports whether a version has lost its local files with its data: it is gone or emptied, or has been fetched again and is not prepared yet.
+func (a *agent) lostLocal(v version) bool {
+	path := a.versions.path(v)
+	if v == (version{}) || gone(path) || !a.versions.prepared(v) {
+		return true
+	} else if !bare(path) {
+		return false
+	}
+	was, err := a.versions.tree(v)
+	return err != nil || a.removed(v, was.files)
 }
 
 func releasedIn(files dataset.List) func(name string) bool {
@@ -90,8 +102,8 @@ func releasedIn(files dataset.List) func(name string) bool {
 }
 
 // carryLocal copies the local files into a version that is about to be prepared, in place of whatever an earlier try has left.
-func (t *target) carryLocal(ctx context.Context, to version) error {
-	trip, err := t.trip(t.versions.localSource(to), to)
+func (t *target) carryLocal(ctx context.Context, to, inUse version) error {
+	trip, err := t.trip(t.versions.localSource(to, inUse), to)
 	if err != nil {
 		return cannotCarry(err)
 	} else if err := t.clearLeftovers(ctx, to, trip); err != nil || trip == nil {
@@ -107,9 +119,9 @@ func (a *agent) catchUpLocal(to version) (switched func(), err error) {
 	var receipt carry.Receipt
 	s, from := a.versions, version{}
 	if a.Local != nil {
-		from = s.localSource(to)
+		from = s.localSource(to, s.lastInUse())
 	}
-	if s.turnOf(to) > 0 && !carry.LastCameFrom(s.path(to), s.path(from)) {
+	if (s.turnOf(to) > 0 || a.PrepareCommand != "") && !carry.LastCameFrom(s.path(to), s.path(from)) { // see outdated.go
 		from = version{}
 	}
 	if trip, failure := a.trip(from, to); trip == nil {
@@ -129,7 +141,7 @@ func (s *versions) turnOf(v version) int { return s.uses([]version{v})[v].Turn }
 
 // localSource is the version whose local files go into another. That is the one in use, unless the other is a new folder for a release
 // that has been in use: a rollback returns to a release's own files. It is zero if there is none.
-func (s *versions) localSource(to version) version {
+func (s *versions) localSource(to, inUse version) version {
 	all, _ := s.list()
 	name, uses := s.labelOf(to).Release.Name, s.uses(all)
 	for _, v := range byLastUse(all, uses) {
@@ -137,7 +149,7 @@ func (s *versions) localSource(to version) version {
 			return v
 		}
 	}
-	return s.lastInUse()
+	return inUse
 }
 
 func cannotCarry(err error) error {

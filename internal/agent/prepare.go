@@ -142,8 +142,8 @@ type rejection struct {
 
 func (r *rejection) Error() string { return r.why }
 
-// prepare readies a version unless it has passed already. If the command fails, the error is a *rejection.
-func (t *target) prepare(ctx context.Context, v version) (err error) {
+// prepareOnce readies a version unless it has passed already.
+func (t *target) prepareOnce(ctx context.Context, v version) (err error) {
 	if t.PrepareCommand != "" && t.versions.untested(v) {
 		if err := t.versions.unprepare(v, true); err != nil {
 			return err
@@ -159,7 +159,8 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 		return r // the job is done again after a repair, which the command itself may have made necessary
 	}
 	defer t.finishing.preparing.begin()(ctx)
-	if err := t.carryLocal(ctx, v); err != nil {
+	previous := t.versions.lastInUse() // once, so that the local files and the list of changes are of one version
+	if err := t.carryLocal(ctx, v, previous); err != nil {
 		return err
 	}
 	if t.PrepareCommand != "" {
@@ -174,7 +175,7 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 				_, _ = t.hook.deleteOutput(run, t.policy) // whatever stays is set aside before the next run
 			}
 		}()
-		if why, err := t.runPrepare(ctx, v, run); err != nil {
+		if why, err := t.runPrepare(ctx, v, previous, run); err != nil {
 			return err
 		} else if why != "" {
 			r := &rejection{v, t.release, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
@@ -183,6 +184,8 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 			t.Log.Error(r.why)
 			t.Report(event.Event{Event: event.Rejected, Reason: r.why, Path: t.versions.path(v)})
 			return r
+		} else if err := t.notePassedRun(run); err != nil {
+			return err
 		} else if err := passedNote.Write(t.versions.path(v), []byte("yes")); err != nil {
 			return err
 		}
@@ -197,7 +200,7 @@ func (t *target) prepare(ctx context.Context, v version) (err error) {
 }
 
 // runPrepare runs the command, and returns why the version is rejected, or "".
-func (t *target) runPrepare(ctx context.Context, v version, run *commandRun) (why string, err error) {
+func (t *target) runPrepare(ctx context.Context, v, previous version, run *commandRun) (why string, err error) {
 	overrides, err := t.versions.overrides()
 	if err == nil { // the version may have been made before there was a command
 		err = overrides.PartAll(t.versions.path(v))
@@ -207,15 +210,17 @@ func (t *target) runPrepare(ctx context.Context, v version, run *commandRun) (wh
 	}
 	changed := changedList.In(state.Dir(t.versions.path(v)))
 	defer os.Remove(changed)
-	previous := t.versions.lastInUse()
+	previousPath, _ := filepath.EvalSymlinks(t.versions.link()) // Current may lead to a folder that is no version
+	if previous == v || t.lostLocal(previous) {
+		if t.versions.leadsTo(previous) {
+			previousPath = ""
+		}
+		previous = version{}
+	} else if t.versions.leadsTo(previous) || gone(t.versions.link()) {
+		previousPath = t.versions.publicPath(previous)
+	}
 	if err := t.versions.listChanges(ctx, previous, v, changed); err != nil {
 		return "", fmt.Errorf("cannot list the changes for --prepare: %w", disk.Explain(err))
-	}
-	previousPath := ""
-	if previous != v && (t.versions.leadsTo(previous) || previous != (version{}) && gone(t.versions.link())) && !gone(t.versions.path(previous)) {
-		previousPath = t.versions.publicPath(previous)
-	} else if target, err := filepath.EvalSymlinks(t.versions.link()); err == nil {
-		previousPath = target
 	}
 	output, err := copyOutput(os.Stderr)
 	if err != nil {

@@ -32,7 +32,7 @@ type Trip struct {
 	FS       disk.FS
 	From, To string // the versions, as state.Locate names them
 	Names    []string
-	// Shown says that To has been in use. Its copies may then be the last, so none is deleted.
+	// Shown says that To has been in use, or that From has been emptied. The copies in To may then be the last, so none is deleted.
 	Shown bool
 	// Released reports whether a folder is part of the release in To.
 	Released func(name string) bool

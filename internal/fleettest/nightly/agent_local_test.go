@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/agent"
 	. "mete/internal/fleettest"
 )
 
@@ -89,4 +90,81 @@ func TestARollbackToAHeldReleaseShowsThatReleasesLocalFiles(t *testing.T) {
 			r.Errorf("the index is %q", text)
 		}
 	})
+}
+
+// indexChanged indexes what has changed. It stumbles on what an earlier run has left.
+const indexChanged = `mkdir "$1/ran" && while read -r f; do cp "$1/$f" "$1/$f.idx"; done < "$METE_CHANGED"`
+
+func TestEachIndexFitsItsFileWhateverCameIntoUseDuringARollOut(t *testing.T) {
+	hotfix := func(r releaser) {
+		r.WriteFile("src/other", []byte("of the hotfix"))
+		r.publish("H", "H")
+		r.reach("H", r.Peers[0])
+	}
+	for name, meanwhile := range map[string]func(*testing.T, releaser){
+		"a hotfix": func(_ *testing.T, r releaser) {
+			r.WriteFile("out/p0/releases/C/db.idx", []byte("by hand"))
+			hotfix(r)
+		},
+		"a hotfix, while a job holds the release": func(t *testing.T, r releaser) {
+			held, err := agent.TakeHold(t.Context(), r.Peers[0].Out, "C")
+			r.Must(err)
+			t.Cleanup(held.Release)
+			hotfix(r)
+		},
+		"a pin": func(_ *testing.T, r releaser) {
+			link := r.keeper(r.Peers[0]).link()
+			r.Must(os.Symlink("releases/A", link+".next"))
+			r.Must(os.Rename(link+".next", link))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReleases(t, 1, []string{"--keep", "5", "--delete-foreign=false", "--local", "*.idx", "--prepare", indexChanged}, func(r releaser) {
+				p := r.Peers[0]
+				r.WriteFile("src/other", []byte("of B"))
+				r.publish("B", "B")
+				r.reach("B", p)
+				r.publish("C", "C", "--no-switch")
+				r.point("C", "--to", "nobody")
+				Until(func() bool { _, err := os.Stat(filepath.Join(p.Out, "releases/C.json")); return err == nil })
+				meanwhile(t, r)
+				r.point("C")
+				Until(func() bool { return r.keeper(p).shown() == "C" })
+				r.keeper(p).expectIndexes("db", "other")
+				if name == "a hotfix" && len(r.keeper(p).holders("by hand")) == 0 {
+					r.Errorf("the file that was written in the waiting release is lost")
+				}
+			})
+		})
+	}
+}
+
+func (k keeper) expectIndexes(names ...string) {
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(k.link(), name))
+		k.Must(err)
+		if index, _ := os.ReadFile(filepath.Join(k.link(), name+".idx")); string(index) != string(data) {
+			k.Errorf("%s holds %q, and its index %q", name, data, index)
+		}
+	}
+}
+
+func TestEverythingCountsAsChangedOnceTheVersionInUseIsLost(t *testing.T) {
+	for name, glob := range map[string]string{"deleted": "", "emptied": "/*"} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, []string{"--local", "*.idx", "--prepare", indexChanged}, func(k keeper) {
+				k.again(func() { k.Vault.Put("other", []byte("stays")) })
+				k.again(func() {
+					version, err := filepath.EvalSymlinks(k.link())
+					k.Must(err)
+					paths, _ := filepath.Glob(version + glob)
+					for _, path := range paths {
+						k.Must(os.RemoveAll(path))
+					}
+					k.Vault.Put("db", []byte("B"))
+				})
+				k.expectIndexes("db", "other")
+			})
+		})
+	}
 }
