@@ -30,3 +30,6 @@ A fleet that fears flips at the vault or in memory can instead declare one more 
 
 **Last.** The misled peer itself reported honest peers as liars. A conviction now reaches the events, the dossiers and the status only once a trusted checksum, or else a quorum, has upheld it.
 The simulator no longer excuses a false report by a peer that has misread. The conviction of the misled peer by the others cannot be mended, and is listed as a limit.
+
+Two outside checks relied on early reports. [one-flip-strands-whole-fleet](../outside-checks/one-flip-strands-whole-fleet.patch) holds each of one peer's reads until the others report it, which now doubles that peer's delay.
+Unchanged, it saw 120 s without progress in 3 runs of 4. With the old pace restored, all 13 nights finished. forged-dossier-frames-honest-peer needs a misled peer's dossiers against honest members, and can no longer tell.
