@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
+	"unique"
 
 	"mete/internal/disk"
 	"mete/internal/sorted"
@@ -22,6 +23,8 @@ var errStaysReadOnly = errors.New("files that versions share are read-only again
 // A parting is one pass over the other copies.
 type parting struct {
 	*standing
+	// ceilings has, for each inode that has been opened, the most that all the other copies allow it.
+	ceilings map[uint64]unique.Handle[disk.Access]
 	// cramped lasts for the whole pass, since an inode that one copy has on record as open must not be closed for the next.
 	cramped  atomic.Bool
 	withheld atomic.Bool // some file has lost its write bits
@@ -33,11 +36,17 @@ func (o *Overrides) partOpened(c *standing) (err error) {
 	if table, _ := c.fs.Stat(c.path(state.Granted)); table == o.parted && !c.unsaved {
 		return nil
 	}
-	p := &parting{standing: c}
-	for _, out := range c.others() {
-		if idle, _ := o.open(out, Policy{}); idle != nil { // its records may be lost, or it may be being pruned
-			err = cmp.Or(err, p.partFrom(idle))
+	p := &parting{standing: c, ceilings: map[uint64]unique.Handle[disk.Access]{}}
+	eachIdle := func(do func(idle *standing) error) {
+		for _, out := range c.others() {
+			if idle, _ := o.open(out, Policy{}); idle != nil { // its records may be lost, or it may be being pruned
+				err = cmp.Or(err, do(idle))
+			}
 		}
+	}
+	if eachIdle(p.findCeilings); len(p.ceilings) > 0 {
+		eachIdle(p.noteCeilings)
+		eachIdle(p.partFrom)
 	}
 	if err = cmp.Or(err, c.save()); err == nil {
 		o.parted, _ = c.fs.Stat(c.path(state.Granted))
@@ -68,6 +77,37 @@ func (c *standing) opened(idle *standing) *sorted.Map[string] {
 		}
 	}
 	return opened
+}
+
+func (p *parting) findCeilings(idle *standing) error {
+	for _, namesake := range p.opened(idle).All() {
+		there, _ := idle.grants.Get(namesake)
+		if info, _, _ := disk.StatIn(idle.fs, idle.out, namesake); info.ID != there.ID { // the number may be another file's by now
+			continue
+		}
+		ceiling := readOnly(there.Left)
+		if other, known := p.ceilings[there.ID]; known {
+			ceiling = closedTo(other.Value(), ceiling)
+		}
+		p.ceilings[there.ID] = unique.Make(ceiling)
+	}
+	return nil
+}
+
+// noteCeilings records in a copy the access that its opened inodes are about to get back. The copy may have them on record as open, since it was
+// in use a moment ago. Admit would then take their closing for the operator's, and so the record comes first.
+func (p *parting) noteCeilings(idle *standing) error {
+	changed, err := rewriteGrants(idle.fs, idle.grants, func(_ disk.FS, _ string, g grant) (grant, error) {
+		if ceiling, opened := p.ceilings[g.ID]; opened && !g.Folder && !g.Unknown && g.Left != ceiling.Value() {
+			g.Left, g.ReadOnly, g.Refused = ceiling.Value(), true, 0
+		}
+		return g, nil
+	})
+	if !changed {
+		return err
+	}
+	idle.unsaved = true
+	return cmp.Or(err, idle.save())
 }
 
 func readOnly(a disk.Access) disk.Access {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -36,6 +37,8 @@ type standing struct {
 	plain     func() (func(folder bool) disk.Access, error)
 	others    func() []string // the other copies that follow the same overrides
 	replacing sync.Mutex      // held to put another inode in a file's place
+
+	trees atomic.Pointer[[]string] // as ownTrees last found them
 }
 
 // standing reads the grants of the copy at the output.
@@ -227,15 +230,42 @@ func (c *standing) sharesBeyond(fsys disk.FS, name string, info disk.Info, bySou
 	} else if bySource {
 		return true
 	}
-	names := 0
-	for _, copy := range append(slices.Clip(c.others()), c.out) {
-		for _, top := range []string{copy, state.Twin.In(state.Dir(copy)), state.PartialTwin.In(state.Dir(copy))} {
-			if other, _, _ := disk.StatIn(fsys, top, name); other.ID == info.ID {
+	haveAll := func(trees []string) bool {
+		names := 0
+		for i := 0; i < len(trees) && names < info.Links; i++ {
+			if other, _, _ := disk.StatIn(fsys, trees[i], name); other.ID == info.ID {
 				names++
 			}
 		}
+		return names == info.Links
 	}
-	return names < info.Links
+	if known := c.trees.Load(); known != nil && haveAll(*known) {
+		return false
+	}
+	trees := c.ownTrees() // a job may have begun since
+	c.trees.Store(&trees)
+	return !haveAll(trees)
+}
+
+// ownTrees lists the trees in which mete may have a name for a file of this copy: each copy that follows the overrides, its twin, and the stages of its jobs.
+func (c *standing) ownTrees() []string {
+	copies := []string{c.out}
+	if o := c.policy.Overrides; o != nil {
+		copies = append(copies, slices.DeleteFunc(o.Copies(), func(other string) bool { return other == c.out })...)
+	}
+	trees := slices.Clone(copies)
+	for _, name := range []state.Name{state.PartialTwin, state.Twin, takenTwin, state.Stage} { // in the order in which a twin has them
+		for _, out := range copies {
+			trees = append(trees, name.In(state.Dir(out)))
+		}
+	}
+	for _, out := range copies {
+		jobs, _ := homeIn(state.At(c.fs, out)).archived() // a name that is not found only has its file copied
+		for _, j := range jobs {
+			trees = append(trees, state.StagePath(j.Out))
+		}
+	}
+	return trees
 }
 
 // unshare gives a file an inode of its own.
@@ -279,11 +309,13 @@ func (c *standing) closeLikewise(out string) error {
 		due := g.due(name, c.rules.Rules)
 		closed := func(a disk.Access) disk.Access { return closedTo(a, due) }
 		if g.has(due) || closed(g.Left) == g.Left {
-			return g, nil
+			if inUse, _ := c.grants.Get(name); !g.ReadOnly || inUse.ID == g.ID { // any other may have been opened through a copy that was in use briefly
+				return g, nil
+			}
 		}
 		info, have, found, err := accessAt(fsys, idle.out, name)
 		if inUse, _, _ := disk.StatIn(fsys, c.out, name); !found || inUse.ID == info.ID || closed(have) == have {
-			if found && have == due {
+			if found && have != g.Left && (have == due || have == closed(g.Left)) {
 				g.Left = have
 				idle.dirtied(name)
 			}
@@ -291,7 +323,7 @@ func (c *standing) closeLikewise(out string) error {
 		}
 		next := g
 		next.ID, next.Left = info.ID, have
-		if next, err = idle.change(fsys, name, next, closed(have), false); err != nil || have != g.Left { // Admit must still see that difference
+		if next, err = idle.change(fsys, name, next, closed(have), false); err != nil || closedTo(g.Left, have) != g.Left { // Admit must still see that closing
 			return g, unlessDenied(err)
 		}
 		return next, nil

@@ -22,6 +22,9 @@ import (
 // A twin is synced after about so many bytes or files, and its builder may rest after a sixteenth of those files.
 const twinSyncBytes, twinSyncFiles = 8 << 20, 512
 
+// takenTwin is the name of a twin while a job makes it into its stage.
+const takenTwin state.Name = "twin" + disk.TempSuffix
+
 // leastLinked is the size of the smallest tree whose links are worth making ahead.
 const leastLinked = 1000
 
@@ -247,7 +250,7 @@ func (s *Store) TakeTwin() error {
 		return err
 	}
 	// It is weeded under a name that any later opening clears away, since a stray on the stage would pass for somebody's work.
-	taken := s.path("twin" + disk.TempSuffix)
+	taken := s.path(takenTwin)
 	last, _ := homeIn(state.At(s.fs, s.lastCopy())).readReceipt(state.Published) // which has every name in the twin, so that no folder need be read
 	if last == nil || s.fs.Move(twin, taken) != nil {
 		return nil // the job does without
