@@ -18,3 +18,5 @@ A model that had written none of these changes read each pair, and ran nothing. 
 **The model in `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve` is weaker,** even for the sequences that e4c7020e played. Its excuse `marked` is set by a run with hashes that follows a rename or a node's own seal.
 It never ends, and covers every file, so a later run with no hashes may buy again whatever that node did not read itself. The earlier excuse ended when a run finished.
 The program's own mark is now kept by file name, so the excuse should be narrowed to those files.
+Commit 03d57218 does that, and a second reader has found it right. Each file that it excuses was excused before, so the test is only stricter, and no other check has changed.
+The model is still weaker than e4c7020e's for the marked files, since the excuse never ends. That matches the program, whose facts about such a file name only its hash.

@@ -116,6 +116,16 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 	}
 }
 
+// keepLoggedChunks follows the replay of the journal, and adds to that the spot checks which only the unsynced log has.
+// A later power cut would take them otherwise.
+func (d *Depot) keepLoggedChunks() {
+	for _, chunk := range slices.Sorted(maps.Keys(d.chunks)) {
+		if _, recorded := d.loose[chunk]; !recorded {
+			d.Append(spotCheck(chunk, d.chunks[chunk]))
+		}
+	}
+}
+
 // takeLogged keeps a logged piece as a partial, if its bytes did reach their place. An error means
 // that the disk could not be read, and says nothing of the piece. The lock is held.
 func (d *Depot) takeLogged(j store.UnsyncedEntry) error {

@@ -9,6 +9,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -62,6 +63,15 @@ func TestWhatWasJottedOutlastsAKillBeforeAnySync(t *testing.T) {
 	}
 	want(40, 0, 30, 20, 10, 0)
 	want(40, 0, 30, 20, 10, 0)
+	_, err = d.Sync()
+	must(err)
+	killed := dir
+	_, dir = open(killed)
+	must(os.Remove(state.Unsynced.In(state.Dir(filepath.Join(dir, "out"))))) // as a power cut may
+	if d, _ = open(dir); !bytes.Equal(d.Chunk(16), data[:10]) {
+		t.Error("a spot check that a run had recovered did not outlast that run's sync")
+	}
+	d, dir = open(killed)
 	d.Forget(0, 6)
 	_, err = d.Sync()
 	must(err)

@@ -163,6 +163,7 @@ type checks struct {
 	checked bool // some checksum or seal would have shown damage
 	matched bool // and that was not only presumed to be a checksum
 	proved  bool // and it would have shown a forgery too
+	pinned  bool // a seal has shown them to be of the file's version, but the job's checksum is news since
 }
 
 func (j *Judge) gather(file int, facts []Fact) (c checks) {
@@ -174,6 +175,7 @@ func (j *Judge) gather(file int, facts []Fact) (c checks) {
 		}
 		rel := j.relate(file, f)
 		summed := f.Why.Kind == Summed && sum.Known() && sum == want && rel >= tied
+		c.pinned = c.pinned || f.Why.Kind == Sealed && rel == changed && j.hasHost(file, f)
 		if summed || rel == same && j.hasHost(file, f) && j.job.Rule != job.Seal && (j.seal == 0 || f.Why.Seal == j.seal) {
 			c.summed, c.checked = c.summed || summed, true
 			c.matched = c.matched || f.Why.Kind == Sealed || !sum.Presumed()
@@ -190,13 +192,15 @@ func (j *Judge) weigh(file int, f Fact, c checks, failed []Retraction) (v Verdic
 		return v
 	} else if j.seal != 0 {
 		return j.weighUnderSeal(file, f, rel, c)
-	} else if !c.proved && (why.Unpinned || rel == guessed) { // a wrong guess would make the file fail at every peer, and cost their reads too
+	} else if !c.proved && (why.Unpinned && !c.pinned || rel == guessed) { // a wrong guess would make the file fail at every peer, and cost their reads too
 		return v
 	} else if j.void(f) {
 		if why.Kind != Read && AwaitsHash(j.job, file) { // which needs nobody's word
 			v.Standing = Provisional
 		}
 		return v
+	} else if why.Unpinned && !c.proved { // it is as good as the seal's word on its version, and no better
+		rel = min(rel, changed)
 	}
 	enough := j.suffices(why) && (!Doubts(j.job, why) || Proves(j.job.Files.At(file).Checksum))
 	v.Own = why.Kind == Read && (j.isOwnVote(why) && rel >= changed || j.isSelf(why.Reader) && c.proved)
@@ -300,7 +304,7 @@ func (d doubts) any() bool { return d.once || d.failed || d.changed || d.guess }
 func (j *Judge) doubts(file int, f Fact, rel relation, c checks, failed []Retraction) doubts {
 	why, had, want := f.Why, f.File.Checksum, j.job.Files.At(file).Checksum
 	d := doubts{jobChecks: want.Known() && (!want.Presumed() || want == had), jobTies: Proves(want) || want.Known() && want == had}
-	d.changed, d.guess = rel == changed && !c.summed, rel < changed || why.Guessed && !c.checked
+	d.changed, d.guess = rel == changed && !c.summed, rel < changed || why.Guessed && !c.checked && !c.pinned
 	if c.checked {
 		return d
 	}

@@ -54,6 +54,8 @@ func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 	quorate, told := voted(func(*Evidence) {}), about(none, Evidence{Kind: Told})
 	summed, sealed := about(hash, Evidence{Kind: Summed}), about(none, Evidence{Kind: Sealed, Seal: 3})
 	failure := func(why Reason) []Retraction { return []Retraction{{Why: why, File: summed.File}} }
+	unpinned, finished := about(none, Evidence{Kind: Read, Reader: self, Unpinned: true, Final: true}), about(none, Evidence{Kind: Sealed, Seal: 3, Final: true})
+	directlyHashed := jobOf(t, job.Direct, hash)
 	sure, awaitsVotes, held := Verdict{Standing: Settled, Confirmed: true}, Verdict{Standing: Settled, Own: true}, Verdict{Standing: Provisional}
 	for name, c := range map[string]struct {
 		job         *job.Job
@@ -76,6 +78,9 @@ func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 		"nobody's read":                    {job: quorum, facts: []Fact{read(Reader{})}, want: held},
 		"nobody's read, directly":          {job: direct, facts: []Fact{read(Reader{})}, want: Verdict{Standing: Settled}},
 		"a read that may be of another":    {job: crash, facts: []Fact{about(none, Evidence{Kind: Read, Unpinned: true})}},
+		"such a read, and a new hash":      {job: directlyHashed, facts: []Fact{unpinned}},
+		"a sealed read, and a new hash":    {job: directlyHashed, facts: []Fact{unpinned, finished}, want: Verdict{Standing: Settled, Own: true, Doubted: true}},
+		"a seal alone, and a new hash":     {job: directlyHashed, facts: []Fact{finished}},
 		"a misread":                        {job: quorum, facts: []Fact{read(self)}, retractions: failure(Misread)},
 		"a read after a misread":           {job: quorum, facts: []Fact{about(none, Evidence{Kind: Read, Reader: self, At: 1})}, retractions: failure(Misread), want: awaitsVotes},
 		"a quorum":                         {job: quorum, facts: quorate, want: Verdict{Standing: Settled, Confirmed: true, Risky: true}},

@@ -99,6 +99,8 @@ func (h *holding) owed(content string, now terms) bool {
 		switch {
 		case (h.renamed || was.marked&only(content) != 0 && !(h.own && comparable(h.readBy))) && now.proof == noProof:
 			return false
+		case h.renamed && h.rotated && now.proof == hashes: // no seal has shown whose it is, and no record under its old name has a hash
+			return false
 		case now.level < 2 && now.proof >= vaultsSeal:
 			return !h.rotated || was.proof >= vaultsSeal && was.sealPiece == now.sealPiece
 		case !comparable(was):
@@ -496,5 +498,29 @@ func TestSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 			testsize.Sample(t, 5)
 			Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
 		})
+	}
+}
+
+// The same, by cause. A negative seed draws more kinds of change.
+func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
+	t.Parallel()
+	for cause, seeds := range map[string][]int{
+		"own reads under a seal, damage, and a hash under the direct rule": {31100114, -31100995, 31101243, 31101134, 31101303, 31101996},
+		"a lent file, and a wrong guess at all of it":                      {-31100415, -31100809, -31101745},
+		"a spot check, a kill and a later power cut":                       {-31100755},
+		"a spot check of a file that a neighbour took by its hash":         {31101389},
+		"a corrected hash, and then the direct rule":                       {-31101671},
+		"a guess of the direct rule over another job's bytes":              {32200194},
+		"an error of the model about rotated names":                        {-31101531},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(cause, " ", seed), func(t *testing.T) {
+				if testsize.Sample(t, 5); seed < 0 {
+					playWidely(t, -seed)
+				} else {
+					Run(t, 2+seed%2, func(f *Fleet) { newSequence(f, seed).play() })
+				}
+			})
+		}
 	}
 }

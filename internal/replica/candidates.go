@@ -15,6 +15,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/facts"
+	"mete/internal/job"
 	"mete/internal/store"
 )
 
@@ -105,6 +106,8 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 			foreign = append(foreign, facts.Restated(h.job, file, f))
 		}
 	}
+	// The direct rule has no use for what another peer gave, and would write a guess from an older version over it.
+	b.replaces = b.replaces || h.job.Rule == job.Direct && len(b.versions) > 1
 	b.facts = own
 	err := b.note(h.known.judge.Prune(file, foreign))
 	slices.SortStableFunc(b.facts, func(f, g facts.Fact) int { return cmp.Compare(f.Off, g.Off) })
@@ -299,12 +302,15 @@ func (b *fileImport) untriedSum() (summed facts.Fact) {
 	if len(b.job.SealPages) > 0 {
 		return summed
 	}
-	var covered facts.Runs
+	var (
+		covered facts.Runs
+		latest  int64 // an earlier checksum may have failed, and been corrected
+	)
 	for _, f := range b.facts {
 		covered.Add(f.Off, f.End())
-		if sum := f.File.Checksum; b.known.judge.Same(b.file, f) && sum.Known() && !sum.Presumed() &&
+		if sum := f.File.Checksum; f.Why.At >= latest && b.known.judge.Same(b.file, f) && sum.Known() && !sum.Presumed() &&
 			(!f.Why.Final || f.Why.Forgeable && sum.Trusted() && facts.Signs(b.job)) {
-			summed = facts.Fact{File: f.File, Why: b.evidence(facts.Summed)}
+			summed, latest = facts.Fact{File: f.File, Why: b.evidence(facts.Summed)}, f.Why.At
 			summed.Why.Origin, summed.Why.Mirrored = f.Why.Origin, f.Why.Mirrored
 		}
 	}

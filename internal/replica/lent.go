@@ -58,11 +58,16 @@ func sizeClue(name string, size int64) clue {
 // wanted returns the files that the job lacks and could prove. The direct rule believes nothing but its own reads.
 func (h *importer) wanted() (files []int) {
 	for file := 0; file < h.job.Files.Len() && h.known != nil && len(h.policy.Reuse)+len(h.policy.Siblings) > 0 && h.job.Rule != job.Direct; file++ {
-		if f := h.job.Files.Ref(file); !f.Seal && h.lacksFile(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
+		if f := h.job.Files.Ref(file); !f.Seal && h.mayLack(file) && !h.known.stale.Has(file) && (h.job.Rule == job.Seal || facts.Proves(f.Checksum)) {
 			files = append(files, file)
 		}
 	}
 	return files
+}
+
+// mayLack reports whether the job lacks any of a file, or holds a guess at it that its seal may refute.
+func (h *importer) mayLack(file int) bool {
+	return h.lacksFile(file) || h.job.Rule == job.Seal && h.guessed.Has(file)
 }
 
 // importLent takes the lent files that their hashes prove. A seal's table comes later; see addLent.
