@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"testing"
@@ -156,5 +157,27 @@ func TestARenamedFileBringsNoGrantAlongAndIsOpenedToNobody(t *testing.T) {
 			at.finish(newJob("4", dataset.File{Name: "new/f", Size: 9, Version: "4"}))
 			at.hasModes(map[string]fs.FileMode{"new/f": c.undone})
 		})
+	}
+}
+
+func TestANewFolderKeepsNothingOfAPublishThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []fs.FileMode{0o700, 0o777} {
+		at, mem := inMemory(t)
+		rule := func(text string) {
+			must(t, disk.WriteFile(mem, state.Overrides.In(state.Dir(at.out)), []byte(text+"\n")))
+		}
+		at.finish(newJob("1", dataset.File{Name: "old/f", Size: 9}))
+		rule(fmt.Sprintf("new/** folder-mode=%o", mode))
+		next := newJob("2", dataset.File{Name: "new/sub/f", Size: 9})
+		s, _ := at.open(next)
+		at.write(s, next, 0)
+		at.sync(s)
+		must(t, mem.SetAccess(state.StagePath(at.out)+"/new/sub", disk.Access{Perm: mode})) // as that Publish did
+		must(t, errors.Join(s.Publish(), s.Close()))
+		at.hasModes(map[string]fs.FileMode{"new/sub": mode})
+		rule("other mode=600")
+		at.finish(newJob("3", dataset.File{Name: "new/sub/f", Size: 9, Version: "3"}))
+		at.hasModes(map[string]fs.FileMode{"new/sub": 0o755})
 	}
 }

@@ -33,7 +33,8 @@ type accessPlan struct {
 	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
 	// withheldByID has the bits that the source has taken from those files.
 	withheldByID func() map[uint64]fs.FileMode
-	newFile      func() (disk.Access, error) // probeNewFile, once
+	newFile      func() (disk.Access, error) // probeNew, once
+	newFolder    func() (disk.Access, error)
 	mu           sync.Mutex
 	protected    []uint64 // those that lose their write bits, because the new copy shares them
 }
@@ -65,7 +66,8 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 		return p, err
 	}
 	p.indexLast()
-	p.newFile = sync.OnceValues(p.probeNewFile)
+	p.newFile = sync.OnceValues(func() (disk.Access, error) { return p.probeNew(false) })
+	p.newFolder = sync.OnceValues(func() (disk.Access, error) { return p.probeNew(true) })
 	// Folders come first. The files follow in order of name, which suits the receipt.
 	if err = s.eachFolder(p.addFolder); err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
@@ -318,19 +320,24 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		parent, _ := p.grants.Get(disk.Parent(name))
 		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
 		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
-		if !folder && (p.lastAt || info.Links > 1) {
+		if p.lastAt || !folder && info.Links > 1 {
 			return p.asNew(name, g, parent.Left)
 		}
 	}
 	return g, nil
 }
 
-// asNew takes from the grant of a new name whatever its file may have been given under another. It gets the Base of a new file in its folder.
+// asNew takes from the grant of a new name whatever its entry may have been given under another, or by a Publish that was cut short.
+// It gets the Base of a new entry in its folder.
 // But a rename opens nothing: what the file was denied stays denied, by its Base if the overrides do not see to that.
 func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, error) {
-	base, err := p.newFile()
+	probe := p.newFile
+	if g.Folder {
+		probe = p.newFolder
+	}
+	base, err := probe()
 	fresh := g
-	fresh.Base = base.Within(folder, false)
+	fresh.Base = base.Within(folder, g.Folder)
 	if fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL); err != nil || fresh == g {
 		return g, err
 	}
@@ -346,15 +353,23 @@ func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, err
 // accessTrial is in the state folder for a moment.
 const accessTrial state.Name = "access" + disk.TempSuffix
 
-// probeNewFile returns the access that a file gets when it is made on the stage.
-func (p *accessPlan) probeNewFile() (disk.Access, error) {
-	f, err := disk.Create(p.fs, p.path(accessTrial))
+// probeNew returns the access that a file or folder gets when it is made on the stage.
+func (p *accessPlan) probeNew(folder bool) (disk.Access, error) {
+	var f disk.File
+	trial := p.path(accessTrial)
+	err := disk.RemoveAll(p.fs, trial)
+	if err == nil && folder {
+		err = p.fs.Mkdir(trial)
+	} else if err == nil {
+		if f, err = disk.Create(p.fs, trial); err == nil {
+			f.Close()
+		}
+	}
 	if err != nil {
 		return disk.Access{}, disk.Explain(err)
 	}
-	f.Close()
-	defer p.fs.Remove(p.path(accessTrial)) // or else the next Open does
-	_, a, _, err := accessAt(p.fs, p.path(accessTrial), "")
+	defer p.fs.Remove(trial) // or else the next Open does
+	_, a, _, err := accessAt(p.fs, trial, "")
 	return a, err
 }
 
