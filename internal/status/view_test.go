@@ -316,6 +316,7 @@ func TestTheSummaryHedgesOnlyWhenMembersAreMissing(t *testing.T) {
 }
 
 // An agent is written as + if it has checked the vault, - if it has not, and w if it is working. g is a get that is done.
+// One of the first four may lie. Any others are followers.
 func TestAWaitNeedsEachAgentsOwnCheck(t *testing.T) {
 	for _, c := range []struct {
 		agents    string
@@ -330,15 +331,28 @@ func TestAWaitNeedsEachAgentsOwnCheck(t *testing.T) {
 		{"gggg", "0", true},
 		{"ggg-", "1", false},
 		{"ggg+", "0", true},
+		{"+++++", "0", true},
+		{"++++-", "0", false},
+		{"++++-", "1", true},
+		{"----++", "0", false}, // no follower's check stands for a member's
 	} {
-		n := newNight(4, 1)
-		records := n.records()
-		for i, r := range n.reports {
-			r.Done, r.Agent, r.Get, records[i].unchecked = c.agents[i] != 'w', c.agents[i] != 'g', c.agents[i] == 'g', c.agents[i] == '-'
-		}
-		v := newView(n.roster, records)
-		if rest := v.Unfinished(c.tolerated); (rest == "") != c.succeeds || v.Nodes.Behind != strings.Count(c.agents, "-")+strings.Count(c.agents, "w") {
-			t.Errorf("%s: with %s, a wait says %q", c.agents, v.Nodes.text(), rest)
+		for _, byzantine := range []bool{false, true} {
+			n := newNight(4, 1)
+			for range c.agents[4:] {
+				follower := *n.reports[0]
+				n.reports = append(n.reports, &follower)
+			}
+			records := n.records()
+			for i, r := range n.reports {
+				if r.Job.Byzantine = byzantine; i >= 4 {
+					records[i].address = fmt.Sprint("follower:", i)
+				}
+				r.Done, r.Agent, r.Get, records[i].unchecked = c.agents[i] != 'w', c.agents[i] != 'g', c.agents[i] == 'g', c.agents[i] == '-'
+			}
+			v := newView(n.roster, records)
+			if rest := v.Unfinished(c.tolerated); (rest == "") != c.succeeds || v.Nodes.Behind != strings.Count(c.agents, "-")+strings.Count(c.agents, "w") {
+				t.Errorf("%s: with %s, a wait says %q", c.agents, v.Nodes.text(), rest)
+			}
 		}
 	}
 }

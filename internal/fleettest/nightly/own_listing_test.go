@@ -3,15 +3,20 @@ package nightly
 import (
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	. "mete/internal/fleettest"
+	"mete/internal/source/rest"
 	"mete/internal/testsize"
 )
 
@@ -22,6 +27,13 @@ func marked(flags ...string) []string { return append([]string{"--marker", "READ
 
 // markNew writes the marker of a new release.
 func markNew(f *Fleet) { f.Vault.Put("READY", []byte(rand.Text())) }
+
+func putManyFolders(f *Fleet) {
+	for n := range manyFolders {
+		f.Vault.Put(fmt.Sprintf("d%02d/f", n), Chunks(1, fmt.Sprint(n)))
+	}
+	markNew(f)
+}
 
 // Each row shows one node another tree than the rest, in one entry that lies deep in a large tree.
 // That node may be a liar, or have other credentials or a server that lags.
@@ -37,10 +49,7 @@ func TestEachCopyIsOfTheTreeThatItsOwnNodeIsShown(t *testing.T) {
 			t.Run(fmt.Sprint(c.name, "/p", odd), func(t *testing.T) {
 				testsize.Sample(t, 3)
 				Run(t, 3, func(f *Fleet) {
-					for n := range manyFolders {
-						f.Vault.Put(fmt.Sprintf("d%02d/f", n), Chunks(1, fmt.Sprint(n)))
-					}
-					markNew(f)
+					putManyFolders(f)
 					blind := f.Peers[odd]
 					hideFolder(f, blind.Name, "d31/")
 					flags := append([]string{"--linger", "1m"}, c.flags...)
@@ -68,6 +77,103 @@ func hideFolder(f *Fleet, blind, folder string) {
 		}
 		vault.ServeHTTP(w, r)
 	})
+}
+
+// After a first release, one member's mirror keeps its old answers for the folder that changes, the marker and the seal.
+func TestAMirrorThatLagsOnASecondReleaseMisleadsNoOtherNode(t *testing.T) {
+	seal := func(f *Fleet) {
+		f.Mete("seal", f.Vault.URL("publisher"), "--out", filepath.Join(f.Dir, DataName, ".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "3")
+	}
+	for n, c := range []struct {
+		name        string
+		flags       []string
+		first, next func(*Fleet) // end the two releases
+		arrived     string       // a file of the second that the mirror has
+	}{
+		{"no marker", nil, markNew, func(*Fleet) {}, ""},
+		{"a new marker", marked(), markNew, markNew, ""},
+		{"a marker that is left alone", marked(), markNew, func(*Fleet) {}, ""},
+		{"a new marker that has overtaken its data", marked(), markNew, markNew, "READY"},
+		{"a new seal", nil, seal, seal, ""},
+		{"a new seal that has overtaken its data", []string{"--skip-unfit-seal"}, seal, seal, ".mete.seal"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			testsize.Sample(t, 3)
+			Run(t, 3, func(f *Fleet) {
+				lagging, flags := n%3, append([]string{"--beta", "0.34"}, c.flags...)
+				putManyFolders(f)
+				f.Vault.Put("z/newest", nil) // so that the newest file is not what tells the releases apart
+				f.Must(os.Chtimes(filepath.Join(f.Dir, DataName, "z/newest"), time.Time{}, time.Now().Add(time.Hour)))
+				c.first(f)
+				f.Peers.Get(flags...)
+				f.Peers.AwaitExit(0)
+				freezeMirror(f, f.Peers[lagging].Name, c.arrived)
+				f.Vault.Put("d31/deep/new", Chunks(1, "tuesday"))
+				c.next(f)
+				f.Peers.Get(flags...)
+				Peers(slices.Delete(slices.Clone(f.Peers), lagging, lagging+1)).AwaitDone()
+			})
+		})
+	}
+}
+
+// freezeMirror keeps giving one reader the present answers for d31/, the marker and the seal, except for the one that has arrived.
+func freezeMirror(f *Fleet, behind, arrived string) {
+	answers := map[string]*httptest.ResponseRecorder{}
+	top, err := url.Parse(f.Vault.URL(behind))
+	f.Must(err)
+	for name, method := range map[string]string{"d31/": "GET", "READY": "HEAD", ".mete.seal": "HEAD"} {
+		r := httptest.NewRequest(method, top.Path+name, nil)
+		r.SetBasicAuth(behind, Password)
+		r.Header.Set("Accept", "application/json")
+		if name != arrived {
+			answers[method+r.URL.Path] = httptest.NewRecorder()
+			f.Vault.Answer(answers[method+r.URL.Path], r)
+		}
+	}
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		old := answers[r.Method+r.URL.Path]
+		if reader, _, _ := r.BasicAuth(); reader != behind || old == nil {
+			vault.ServeHTTP(w, r)
+			return
+		}
+		maps.Copy(w.Header(), old.Header())
+		w.Header().Del(rest.EchoHeader)
+		w.WriteHeader(old.Code)
+		w.Write(old.Body.Bytes())
+	})
+}
+
+func TestAMemberWhoseListingFailsHoldsUpNoOther(t *testing.T) {
+	for name, fail := range map[string]func(member *Peer, w http.ResponseWriter, r *http.Request){
+		"denied":      func(_ *Peer, w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
+		"stalled":     func(_ *Peer, _ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"interrupted": func(member *Peer, _ http.ResponseWriter, _ *http.Request) { member.Interrupt() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				member, flags := f.Peers[0], marked("--beta", "0.25")
+				putManyFolders(f)
+				f.Peers.Get(flags...)
+				f.Peers.AwaitExit(0)
+				f.Vault.Put("d31/f", Chunks(2, "tuesday"))
+				markNew(f)
+				var failed atomic.Bool
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					if reader, _, _ := r.BasicAuth(); reader != member.Name || !strings.HasSuffix(r.URL.Path, "/d40/") {
+						vault.ServeHTTP(w, r)
+						return
+					}
+					failed.Store(true)
+					fail(member, w, r)
+				})
+				f.Peers.Get(flags...)
+				if f.Peers[1:].AwaitDone(); !Until(failed.Load) || member.Count(DoneEvent) > 0 {
+					member.Fatalf("has said done, or has not asked for the folder")
+				}
+			})
+		})
+	}
 }
 
 // In these fleets the declared fraction of liars comes to less than one member.
