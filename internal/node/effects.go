@@ -122,6 +122,8 @@ func (n *Node) start(effect step.Effect) {
 		n.workers.Go(n.flush)
 	case step.FleetDone:
 		n.onFleetDone()
+	case step.Accuse:
+		n.workers.Go(func() { n.file(e) })
 	case step.Convicted:
 		n.workers.Go(func() { n.convicted(e) })
 	case step.Waiting:

@@ -60,6 +60,16 @@ func TestConvictionsDoNotTakeAThreadEach(t *testing.T) {
 	}
 }
 
+func TestAnAccusationIsFiledButNotReported(t *testing.T) {
+	n := &Node{job: &job.Job{}, cfg: Config{Out: filepath.Join(t.TempDir(), "out"), Roster: &fleet.Roster{Peers: []fleet.Peer{{Name: "p0"}}},
+		Log: slog.New(slog.DiscardHandler), Report: func(e event.Event) { t.Errorf("it reports %+v", e) }}}
+	n.start(step.Accuse{Evidence: &wire.Evidence{Offence: wire.Perjury}})
+	n.workers.Wait()
+	if filed, err := filepath.Glob(filepath.Join(EvidenceDir(n.cfg.Out), "*", "p0.dossier")); len(filed) != 1 {
+		t.Errorf("it files %v: %v", filed, err)
+	}
+}
+
 type blockedLog struct {
 	slog.Handler
 	pipe  int

@@ -41,7 +41,7 @@ func (s *siege) do(e step.Event) {
 			if s.cfg.Self == step.Follower {
 				s.Fatal("a follower reads the vault")
 			}
-		case step.Store, step.Record, step.Convicted, step.Fail, step.Complete, step.FleetDone:
+		case step.Store, step.Record, step.Accuse, step.Convicted, step.Fail, step.Complete, step.FleetDone:
 			s.Fatalf("followers alone caused a %T", e)
 		}
 	}

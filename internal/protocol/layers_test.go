@@ -27,7 +27,7 @@ var mayImport = map[string][]string{
 
 // owners has the effects that only some parts may make.
 var owners = map[string][]string{
-	"verify":        {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Complete", "Convicted", "Fail"},
+	"verify":        {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Complete", "Accuse", "Convicted", "Fail"},
 	"budget":        {"Read", "CancelRead", "ReadChunk", "CancelChunk", "Seated"},
 	"verify budget": {"Record"},
 	"leave":         {"Flush", "FleetDone"},

@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/protocol/step"
 	"mete/internal/testsize"
 )
 
@@ -226,5 +227,33 @@ func TestAnHonestConvictAmongAllTheLiarsStrandsNoBystander(t *testing.T) {
 		c.Declaration.Beta, c.Declaration.Liars, c.Liars, c.Attacks = 0.49, 0.49, first(liars), []string{night.attack}
 		c.Misled, c.Flip = []int{liars}, &Flip{Peer: liars, After: int64(night.seed % 13)}
 		run(t, c)
+	}
+}
+
+// As many peers are down as were declared. One more, whose vault is slow, misreads a spot check and is convicted of perjury.
+// The others have credit left. Where they took themselves for cut off, these nights lasted two minutes or more.
+func TestASmallFleetDoesNotWaitForASlowConvict(t *testing.T) {
+	t.Parallel()
+	const misled = 3
+	for _, seed := range []uint64{12, 15, 29} {
+		c := Quiet(seed, job.Checksum, 10, 600)
+		c.Declaration.Beta, c.Declaration.Liars, c.VaultRate, c.VaultRates = 0.3, 0.3, 10, map[int]float64{misled: 0.5}
+		c.Misled, c.Flip = []int{misled}, &Flip{Peer: misled, Alone: true}
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: first(misled)}}
+		dossiers := 0
+		c.Watch = func(_ time.Duration, peer int, effect any) {
+			if _, ok := effect.(step.Accuse); ok && peer == misled {
+				dossiers++
+			}
+		}
+		r := run(t, c)
+		if reported := r.Peers[misled].Convicted; dossiers == 0 || len(reported) > 0 {
+			t.Errorf("seed %d: the misled peer files %d dossiers, and reports %v as liars", seed, dossiers, reported)
+		}
+		for peer := misled + 1; peer < c.Peers; peer++ {
+			if done := r.Peers[peer].Done; done == 0 || done > time.Minute {
+				t.Errorf("seed %d: peer %d is done at %v", seed, peer, done)
+			}
+		}
 	}
 }

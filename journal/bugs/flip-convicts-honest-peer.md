@@ -28,8 +28,11 @@ A fleet that fears flips at the vault or in memory can instead declare one more 
 
 **Since then.** Such a convict now finishes with an exact copy, with or without a checksum, because [the fleet outvotes its read](../one-read-one-vote.md). `TestNoSingleReadOutweighsTheFleet` shows that. Only the conviction is left, as an open issue.
 
-**Last.** The misled peer itself reported honest peers as liars. A conviction now reaches the events, the dossiers and the status only once a trusted checksum, or else a quorum, has upheld it.
+**Last.** The misled peer itself reported honest peers as liars. A conviction now reaches the events, the log and the status only once a trusted checksum, or else a quorum, has upheld it.
 The simulator no longer excuses a false report by a peer that has misread. The conviction of the misled peer by the others cannot be mended, and is listed as a limit.
 
-Two outside checks relied on early reports. [one-flip-strands-whole-fleet](../outside-checks/one-flip-strands-whole-fleet.patch) holds each of one peer's reads until the others report it, which now doubles that peer's delay.
-Unchanged, it saw 120 s without progress in 3 runs of 4. With the old pace restored, all 13 nights finished. forged-dossier-frames-honest-peer needs a misled peer's dossiers against honest members, and can no longer tell.
+Dossiers were at first held back too. Then a sync that failed or was stopped left nothing against a real liar, and the outside check forged-dossier-frames-honest-peer could not tell.
+A dossier is only a claim, which `mete evidence check` judges, so it is filed at once again (`step.Accuse`). `TestAnAccusationIsFiledButNotReported` and `TestASmallFleetDoesNotWaitForASlowConvict` show that.
+
+Reporting a conviction as soon as one other member's signed read agrees was considered, and not built. Two members behind one stale cache agree, and would both name honest peers.
+So with checksums the event still waits for the match. Late reports also uncovered [a long wait for a slow convict](one-flip-strands-whole-fleet.md).

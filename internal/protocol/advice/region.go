@@ -49,7 +49,8 @@ func (a *Advisor) readers(i int) iter.Seq2[int, int] {
 }
 
 // tooManySuspects reports whether far more of the readers are suspect than can be faulty.
-// With all f really gone, a few wrong guesses must not tip the balance.
+// With all f really gone, a few wrong guesses must not tip the balance. Nor must one
+// convict, however small the fleet, since a damaged read is enough to make one.
 func (a *Advisor) tooManySuspects() bool {
 	suspects, readers := a.count, a.job.Peers
 	if a.local != nil {
@@ -61,5 +62,5 @@ func (a *Advisor) tooManySuspects() bool {
 		}
 	}
 	faulty := (a.job.Faulty*readers + a.job.Peers - 1) / a.job.Peers
-	return suspects > faulty+(readers-faulty)/8
+	return suspects > faulty+max((readers-faulty)/8, min(a.condemned, 1))
 }
