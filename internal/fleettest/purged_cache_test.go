@@ -183,6 +183,7 @@ func TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun(t *testing.T) {
 		}
 		f.Peers.Get(flags...)
 		f.Peers.AwaitDone()
+		convictsNobody(f)
 		knownbug.Expect(f.T, "first-hash-blames-fleet", broken)
 	})
 }

@@ -68,6 +68,7 @@ var faults = []struct {
 		}
 		return page(http.StatusInsufficientStorage, "", m.Request)
 	}},
+	{"a bare 503", 0, false, func(m mishap) *http.Response { return page(http.StatusServiceUnavailable, "", m.Request) }},
 }
 
 // The stores take turns with the requests, except that S3 meets every fault at every request at the full size.
