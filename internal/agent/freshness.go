@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,12 @@ func (f *freshness) request() int64 {
 }
 
 // ask is request for an agent that expects the look to find something, and so is behind until then.
-func (f *freshness) ask() { f.needed.Store(f.request()) }
+// The need is on record before the request, which a mere check of the pointer could otherwise answer.
+func (f *freshness) ask() {
+	f.needed.Store(math.MaxInt64)
+	f.needed.Store(f.asked.Add(1))
+	poke(f.wanted)
+}
 
 // upToDate reports whether every look that was asked for is over, and no release that was begun is unfinished.
 func (f *freshness) upToDate() bool {

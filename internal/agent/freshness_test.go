@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -22,4 +23,17 @@ func TestAnAgentWhoseCheckOfTheVaultIsOverdueIsBehind(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALookIsNeededBeforeTheMainLoopHearsOfIt(t *testing.T) {
+	f := &freshness{wanted: make(chan struct{}, 1)}
+	for n := range int64(20_000) {
+		go f.ask()
+		for len(f.wanted) == 0 { // a receiver that slept would seldom overtake the sender
+			runtime.Gosched()
+		}
+		if <-f.wanted; f.needed.Load() <= n {
+			t.Fatalf("request %d could be answered without a look", n+1)
+		}
+	}
 }
