@@ -397,7 +397,13 @@ func (s *sequence) run(first, last bool) {
 	}
 	if s.draws(3) { // alone, a member has little or none of a seal's table
 		s.members[0].Get(flags...).Await(`"event":"start"`)
-		s.stop(s.members[0], how)
+		if s.stop(s.members[0], how); how == powerCut { // what it was only just served is gone, however long the next start lasts
+			s.mu.Lock()
+			for _, h := range s.disks[s.members[0].Name] {
+				h.served = time.Time{}
+			}
+			s.mu.Unlock()
+		}
 	}
 	s.members.Get(flags...)
 	s.members.Await(`"event":"start"`)
@@ -510,7 +516,7 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 		"a spot check, a kill and a later power cut":                       {-31100755},
 		"a spot check of a file that a neighbour took by its hash":         {31101389},
 		"a corrected hash, and then the direct rule":                       {-31101671},
-		"a guess of the direct rule over another job's bytes":              {32200194},
+		"a guess of the direct rule over another job's bytes":              {32200194, 32301213},
 		"an error of the model about rotated names":                        {-31101531},
 	} {
 		for _, seed := range seeds {

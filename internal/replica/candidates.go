@@ -107,7 +107,7 @@ func (h *importer) newFileImport(file int) (*fileImport, error) {
 		}
 	}
 	// The direct rule has no use for what another peer gave, and would write a guess from an older version over it.
-	b.replaces = b.replaces || h.job.Rule == job.Direct && len(b.versions) > 1
+	b.replaces = b.replaces || h.job.Rule == job.Direct && len(h.job.SealPages) > 0 && len(b.versions) > 1
 	b.facts = own
 	err := b.note(h.known.judge.Prune(file, foreign))
 	slices.SortStableFunc(b.facts, func(f, g facts.Fact) int { return cmp.Compare(f.Off, g.Off) })

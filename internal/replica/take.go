@@ -312,7 +312,7 @@ func (t *taking) derive(x assembly, root dataset.Hash) (derived []facts.Fact) {
 
 // bring puts some chunks in their place, unless they are there.
 func (t *taking) bring(piece int, x assembly, chunks []chunk) error {
-	if c := chunks[0]; c.Guess && t.replaces && !c.source.Published() && !t.begun[t.file] { // the store would write that very file in place
+	if c := chunks[0]; (c.Guess || t.job.Rule == job.Direct) && t.replaces && !c.source.Published() && !t.begun[t.file] { // the store would write that very file in place
 		t.begun[t.file] = true
 	} else if err := t.adopt(c.source); err != nil {
 		return err
