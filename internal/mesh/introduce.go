@@ -243,7 +243,7 @@ func (h *Host) introduceTo(ctx context.Context, self introduction, to Target, ea
 	defer cancel()
 	defer context.AfterFunc(h.life, cancel)()
 	call := meetingCall(self.id, to, introduceProtocol, h.name, self.job)
-	_ = call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error { // the next round tries again
+	_ = h.request(ctx, call, func(conn *tls.Conn) error { // the next round tries again
 		if self.id.Is(*call.Callee) {
 			return ErrSelf
 		}

@@ -55,7 +55,7 @@ func (h *Host) CallStream(ctx context.Context, id *fleet.Identity, to Target, pu
 	if call.job = subject; purpose == SectionProtocol {
 		call = meetingCall(id, to, purpose, h.name, subject)
 	}
-	return call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error {
+	return h.request(ctx, call, func(conn *tls.Conn) error {
 		if limit.Stop(); call.hearsay && id.Is(*call.Callee) {
 			return ErrSelf
 		} else if !id.WhileAdmitted(ctx, *call.Callee, cancel) {
