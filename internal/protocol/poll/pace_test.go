@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 )
 
@@ -40,4 +41,32 @@ func TestTheLimitGrowsWithinACircleIfEveryVisitRunsOutOfTime(t *testing.T) {
 		}
 	}
 	t.Errorf("after %v and %d visits, none may take 16 s", p.Now, link)
+}
+
+// With no roster, the picks of one member reach the others by the fast path. If those passed for the job's pace, the members would pick one after another.
+func TestATrickleOfDeltasDoesNotPutOffReading(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		gains []int // pieces in each period, which come as deltas of an eighth unless the count is negative
+		reads bool
+	}{
+		{"a trickle", []int{80, 0, 0, 2, 0, 2}, true},
+		{"a fair part of the best pace", []int{80, 0, 0, 11, 0, 11}, false},
+		{"whole pieces that fill the link", []int{80, -10, -10, -10, -10, -10}, false},
+	} {
+		h, next := newHost(job.Crash, 160), 0
+		read := watch[step.Read](h.Peer)
+		for period, gain := range c.gains {
+			for range max(gain, -gain) {
+				if h.Offer(next, coretest.True); gain > 0 {
+					h.Discount(28 << 10)
+				}
+				next++
+			}
+			h.Do(func() { h.Poller.Tick(time.Duration(period+1)*10*time.Second, 0) })
+		}
+		if len(*read) > 0 != c.reads {
+			t.Errorf("after %s it has read %d pieces", c.name, len(*read))
+		}
+	}
 }
