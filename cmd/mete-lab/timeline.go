@@ -27,7 +27,7 @@ func addTimeline(cmd *cobra.Command) {
 		defer log.Close()
 		background.LimitHeap() // as mete does, since it is mete that is being timed
 		cmd.SetContext(cli.WithHooks(cmd.Context(), node.TestHooks{Wrap: func(core protocol.Config, m step.Machine) step.Machine {
-			return timeline.Wrap(m, log)
+			return timeline.Wrap(m, core.Job.Layout.Pieces(), log)
 		}}))
 		return run(cmd, args)
 	}

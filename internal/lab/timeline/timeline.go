@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"mete/internal/bitset"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
@@ -44,7 +45,7 @@ type Histogram map[int]int
 
 type link struct {
 	peer    int
-	offered map[int]bool // pieces that are not held
+	offered bitset.Set
 	asked   map[int]time.Duration
 }
 
@@ -52,7 +53,10 @@ type recorder struct {
 	step.Machine
 	log   *json.Encoder
 	links map[step.LinkID]*link
-	held  map[int]bool
+
+	// A node is judged with its recorder inside it, so this keeps only a bit for each piece and link.
+	pieces int
+	held   bitset.Set
 
 	reading, storing, loading map[int]time.Duration // when each began
 
@@ -64,9 +68,9 @@ type recorder struct {
 	published bool
 }
 
-// Wrap has m's progress written to log, as lines of JSON. Errors in writing are ignored.
-func Wrap(m step.Machine, log io.Writer) step.Machine {
-	return &recorder{Machine: m, log: json.NewEncoder(log), links: map[step.LinkID]*link{}, held: map[int]bool{},
+// Wrap has the progress of m, whose job has so many pieces, written to log, as lines of JSON. Errors in writing are ignored.
+func Wrap(m step.Machine, pieces int, log io.Writer) step.Machine {
+	return &recorder{Machine: m, log: json.NewEncoder(log), links: map[step.LinkID]*link{}, pieces: pieces, held: bitset.New(pieces),
 		reading: map[int]time.Duration{}, storing: map[int]time.Duration{}, loading: map[int]time.Duration{},
 		next: Entry{From: map[int]int{}}, took: map[string]Histogram{}}
 }
@@ -93,7 +97,7 @@ func (r *recorder) Step(now time.Duration, event step.Event) []step.Effect {
 func (r *recorder) noteEvent(now time.Duration, event step.Event) {
 	switch e := event.(type) {
 	case step.LinkUp:
-		r.links[e.Link] = &link{peer: e.Peer, offered: map[int]bool{}, asked: map[int]time.Duration{}}
+		r.links[e.Link] = &link{peer: e.Peer, offered: bitset.New(r.pieces), asked: map[int]time.Duration{}}
 	case step.LinkDown:
 		delete(r.links, e.Link)
 	case step.Received:
@@ -107,7 +111,7 @@ func (r *recorder) noteEvent(now time.Duration, event step.Event) {
 		r.end(now, "store", r.storing, e.Piece)
 	case step.Loaded:
 		if r.end(now, "load", r.loading, e.Piece); e.Data != nil {
-			r.hold(e.Piece)
+			r.held.Add(e.Piece)
 		}
 	case step.Published:
 		r.published = true
@@ -119,17 +123,17 @@ func (r *recorder) noteMessage(now time.Duration, l *link, message wire.Message)
 	switch m := message.(type) {
 	case *wire.Have:
 		for _, run := range m.Runs {
-			for piece := run.From; piece < run.To; piece++ {
-				if !r.held[piece] {
-					l.offered[piece] = true
-				}
+			if r.inJob(run.From) && r.inJob(run.To-1) {
+				l.offered.AddRange(run.From, run.To)
 			}
 		}
 	case *wire.Lost:
-		delete(l.offered, m.Piece)
+		if r.inJob(m.Piece) {
+			l.offered.Remove(m.Piece)
+		}
 		delete(l.asked, m.Piece)
 	case *wire.Piece:
-		if r.next.From[l.peer]++; r.held[m.Index] {
+		if r.next.From[l.peer]++; r.inJob(m.Index) && r.held.Has(m.Index) {
 			r.next.Repeated++
 		}
 		r.end(now, "peer", l.asked, m.Index)
@@ -154,7 +158,7 @@ func (r *recorder) noteEffect(now time.Duration, effect step.Effect) {
 		delete(r.reading, e.Piece)
 	case step.Store:
 		r.storing[e.Index] = now
-		r.hold(e.Index)
+		r.held.Add(e.Index)
 	case step.Load:
 		r.loading[e.Piece] = now
 	case step.Complete:
@@ -162,12 +166,8 @@ func (r *recorder) noteEffect(now time.Duration, effect step.Effect) {
 	}
 }
 
-func (r *recorder) hold(piece int) {
-	r.held[piece] = true
-	for _, l := range r.links {
-		delete(l.offered, piece)
-	}
-}
+// inJob is for the numbers in a neighbour's messages, which the core has yet to check.
+func (r *recorder) inJob(piece int) bool { return piece >= 0 && piece < r.pieces }
 
 // end times the request for a piece, if there is one among those pending.
 func (r *recorder) end(now time.Duration, kind string, pending map[int]time.Duration, piece int) {
@@ -185,20 +185,20 @@ func (r *recorder) end(now time.Duration, kind string, pending map[int]time.Dura
 func (r *recorder) write(now time.Duration, mark string) {
 	e := r.next
 	e.Time, e.Mark = float64(time.Now().UnixMilli())/1000, mark
-	e.Held, e.Reading, e.Storing, e.Loading, e.CoreMs = len(r.held), len(r.reading), len(r.storing), len(r.loading), r.inCore.Milliseconds()
-	offered := map[int]bool{}
+	e.Held, e.Reading, e.Storing, e.Loading, e.CoreMs = r.held.Count(0, r.pieces), len(r.reading), len(r.storing), len(r.loading), r.inCore.Milliseconds()
+	offered := bitset.New(r.pieces)
 	for _, l := range r.links {
-		for piece := range l.offered {
-			offered[piece] = true
+		for w, word := range l.offered {
+			offered[w] |= word &^ r.held[w]
 		}
 	}
 	for _, l := range r.links {
 		e.Asked += len(l.asked)
 		for piece := range l.asked {
-			delete(offered, piece)
+			offered.Remove(piece)
 		}
 	}
-	if e.Offered = len(offered); mark != "" {
+	if e.Offered = offered.Count(0, r.pieces); mark != "" {
 		e.Took, r.took = r.took, map[string]Histogram{}
 	}
 	_ = r.log.Encode(e)

@@ -3,7 +3,9 @@ package timeline
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"reflect"
+	"runtime"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ func (s *script) Step(time.Duration, step.Event) []step.Effect { return s.effect
 func TestAMarkSaysWhatIsOutstandingAndHowLongRequestsTook(t *testing.T) {
 	var core script
 	var log bytes.Buffer
-	recorder := Wrap(&core, &log)
+	recorder := Wrap(&core, 10, &log)
 	for _, s := range []struct {
 		at      time.Duration
 		event   step.Event
@@ -43,5 +45,20 @@ func TestAMarkSaysWhatIsOutstandingAndHowLongRequestsTook(t *testing.T) {
 		From: map[int]int{7: 1}, Took: map[string]Histogram{"peer": {40: 1}}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the last entry is %+v, not %+v", got, want)
+	}
+}
+
+func TestARecorderAddsLittleToTheMemoryOfANodeThatIsFarBehind(t *testing.T) {
+	const pieces, links = 120_000, 16
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	recorder := Wrap(new(script), pieces, io.Discard)
+	for link := range step.LinkID(links) {
+		now := time.Duration(link) * time.Second
+		recorder.Step(now, step.LinkUp{Link: link})
+		recorder.Step(now, step.Received{Link: link, Message: &wire.Have{Runs: []wire.Run{{From: 0, To: pieces}, {From: 0, To: 2 * pieces}}}})
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 4<<20 {
+		t.Errorf("it has allocated %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
