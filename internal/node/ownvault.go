@@ -18,19 +18,24 @@ import (
 
 // ownVault is what a node knows of that.
 type ownVault struct {
-	known         atomic.Bool
-	noted, warned sync.Once
+	known *atomic.Bool // nil if the store would never ask
+	noted sync.Once
 }
 
+func (v *ownVault) isKnown() bool { return v.known != nil && v.known.Load() }
+
 // openOwnVault returns a policy under which the store asks the vault if other peers have said that it may.
+// An agent goes on asking after the job has ended, so the question refers to no part of the node.
 func (n *Node) openOwnVault(p depot.Policy) depot.Policy {
 	if ask := p.LateModes; ask != nil {
-		n.ownVault.known.Store(p.KnowsOwnVault(n.cfg.Out))
+		told, warned, log := new(atomic.Bool), new(sync.Once), n.cfg.Log
+		told.Store(p.KnowsOwnVault(n.cfg.Out))
+		n.ownVault.known = told
 		p.LateModes = func(ctx context.Context, known bool) (map[string]fs.FileMode, error) {
-			modes, err := ask(ctx, known || n.ownVault.known.Load())
+			modes, err := ask(ctx, known || told.Load())
 			if err != nil && ctx.Err() == nil {
-				n.ownVault.warned.Do(func() {
-					n.cfg.Log.Warn("the vault does not say who may read the files, so a new copy stays closed to other users until it does; "+
+				warned.Do(func() {
+					log.Warn("the vault does not say who may read the files, so a new copy stays closed to other users until it does; "+
 						"an agent keeps asking, and get asks when it next runs", "err", err)
 				})
 			}
@@ -42,14 +47,14 @@ func (n *Node) openOwnVault(p depot.Policy) depot.Policy {
 
 // watchForOwnVault comes before the core can offer what a read has brought. The lock is held.
 func (n *Node) watchForOwnVault(e step.Event) {
-	if _, read := e.(step.PieceRead); read && !n.ownVault.known.Load() && n.cfg.Policy.LateModes != nil && n.cfg.Source.Traits().OwnVault {
+	if _, read := e.(step.PieceRead); read && !n.ownVault.isKnown() && n.cfg.Policy.LateModes != nil && n.cfg.Source.Traits().OwnVault {
 		n.learnOwnVault()
 	}
 }
 
 // learnOwnVault passes the news on. The lock is held.
 func (n *Node) learnOwnVault() {
-	if n.cfg.Policy.LateModes == nil || n.ownVault.known.Swap(true) {
+	if n.ownVault.known == nil || n.ownVault.known.Swap(true) {
 		return
 	}
 	for _, l := range n.links {
@@ -59,7 +64,7 @@ func (n *Node) learnOwnVault() {
 
 // tellOwnVault skips the visits that this peer makes, on which it sends no pieces. The lock is held.
 func (n *Node) tellOwnVault(l *mesh.Link) {
-	if n.ownVault.known.Load() && !(l.Visit && l.Dialed) {
+	if n.ownVault.isKnown() && !(l.Visit && l.Dialed) {
 		l.Send(&wire.OwnVault{})
 		l.Flush()
 	}
@@ -67,7 +72,7 @@ func (n *Node) tellOwnVault(l *mesh.Link) {
 
 // saveOwnVault comes before each sync, since a later run may publish the saved pieces without meeting any peer.
 func (n *Node) saveOwnVault() {
-	if n.ownVault.known.Load() {
+	if n.ownVault.isKnown() {
 		n.ownVault.noted.Do(func() { n.cfg.Policy.NoteOwnVault(n.cfg.Out) })
 	}
 }

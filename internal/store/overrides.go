@@ -304,7 +304,7 @@ func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err erro
 	for out, value := range o.questions.Range {
 		q := *value.(*question)
 		inUse := o.InUse(q.out)
-		if _, exists, failure := disk.Stat(q.fs, q.out); !exists && failure == nil || q.since.IsZero() && !inUse && o.hasLater(&q) {
+		if _, exists, failure := disk.Stat(q.fs, q.out); !exists && failure == nil || o.isSpent(&q) {
 			o.questions.CompareAndDelete(out, value) // which frees its list of files
 		} else if !q.isDue(inUse, every) {
 			continue

@@ -40,7 +40,7 @@ func (p *accessPlan) sourceMode(name string, folder bool) fs.FileMode {
 
 // listedModes returns the modes in the dataset and the policy. The result can outlive the store, and does not keep it in memory.
 func (s *Store) listedModes() sourceMode {
-	index, files, policy := s.files.index, s.layout.Files, s.policy
+	index, files, policy := s.files.index, s.layout.Files, Policy{TopMode: s.policy.TopMode, Modes: s.policy.Modes}
 	return func(name string, folder bool) fs.FileMode {
 		if file, listed := index.Find(name); listed && files.At(file).Mode.IsDir() == folder {
 			return policy.withMode(files.At(file)).Mode.Perm()
@@ -170,7 +170,18 @@ func (late lateModes) note(q question) {
 	} else if q.since.IsZero() {
 		q.since = q.asked
 	}
+	q.policy.SetAside, q.policy.Handover, q.policy.Holes = nil, nil, nil // a question outlives its job, and must not keep that in memory
 	o.questions.Store(q.out, &q)
+	for out, other := range o.questions.Range { // releases may come faster than AskAgain does
+		if o.isSpent(other.(*question)) {
+			o.questions.CompareAndDelete(out, other)
+		}
+	}
+}
+
+// isSpent reports whether a copy has had its answer, and is neither in use nor waiting for its switch.
+func (o *Overrides) isSpent(q *question) bool {
+	return q.since.IsZero() && !o.InUse(q.out) && o.hasLater(q)
 }
 
 // closesTop reports whether a name is that of the top of a new copy, for which the vault has not answered.
