@@ -92,7 +92,7 @@ That is as much as eight agents can keep on a machine, with their later versions
 | Rollback | 751, by 15.2 s | 789, by 13.7 s | 52, 0, 42, 6 | 23,281 and 799 |
 
 - Both builds wrote about 25 GB on each machine for 9.6 GB of copies, and read over 20. An agent took six times the processor time for four times the data. This was not traced.
-- **An agent that two releases overtook in mid-download passed 256 MiB:** 276, and 279 with e4c7020e. This was not traced either.
+- **An agent that two releases overtook in mid-download passed 256 MiB:** 276, and 279 with e4c7020e. [The likely cause](traces.md#an-agent-of-276-mib) was the recorder of the agents that log their requests.
 - In the new build's run, the agents that log their requests crawled on several machines. They wrote that log to the overloaded disk, under the node's lock, which may explain it.
 
 ### Forgers
