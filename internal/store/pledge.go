@@ -18,6 +18,9 @@ import (
 // tightBelow is how many times its need a disk must have free for a job to go without a pledge.
 const tightBelow = 4
 
+// inodeBytes allows for a disk that makes its inodes out of free blocks, as XFS does.
+const inodeBytes = 1 << 10
+
 const pledgeTries, pledgePause = 4, 20 * time.Millisecond
 
 // Pledge holds the room for the rest of the job, if the disk is tight and has that much. Only the first call counts.
@@ -41,7 +44,7 @@ func (s *Store) Pledge() {
 		b := s.openBooking(need, unbegun)
 		defer s.room.booking.Store(b)
 		defer b.account.TakeTurn()()
-		if free = disk.FreeSpaceIn(s.fs, s.dir); b.fitsInodes(free) && (need.Bytes <= ample.Bytes || s.holdPledge(need.Bytes, unbegun)) {
+		if free = disk.FreeSpaceIn(s.fs, s.dir); b.fitsInodes(free) && (need.Bytes <= ample.Bytes || s.holdPledge(need, unbegun)) {
 			b.enter()
 		} else if need.Bytes > ample.Bytes {
 			b.floor = free.Bytes / 2
@@ -50,12 +53,12 @@ func (s *Store) Pledge() {
 }
 
 // holdPledge reports whether it has got so many bytes.
-func (s *Store) holdPledge(need int64, unbegun bitset.Set) bool {
-	r, free := &s.room, disk.FreeSpaceIn(s.fs, s.dir).Bytes
+func (s *Store) holdPledge(space disk.Space, unbegun bitset.Set) bool {
+	r, need, free := &s.room, space.Bytes, disk.FreeSpaceIn(s.fs, s.dir).Bytes
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for try := 0; try < pledgeTries && need+logRoom <= free; try++ {
-		bytes := min(need+need/16, free-logRoom) // the records and folders take room too
+		bytes := min(need+need/16+space.Inodes*inodeBytes, free-logRoom) // the records and folders take room too
 		if r.hold(r.claimed+logRoom+bytes) == nil {
 			r.unbegun = unbegun
 			r.pledged.Store(bytes)

@@ -11,6 +11,17 @@ import (
 )
 
 func TestAVersionOutlastsAMountOnlyWithItsBytes(t *testing.T) {
+	t.Run("the top disk", func(t *testing.T) {
+		remount(t, func(mount, _ uint64) dataset.Mount { return dataset.Mount{ID: mount} })
+	})
+	t.Run("an inner disk", func(t *testing.T) {
+		remount(t, func(mount, device uint64) dataset.Mount {
+			return dataset.Mount{ID: 9, Disks: map[uint64]uint64{device: mount}}
+		})
+	})
+}
+
+func remount(t *testing.T, mountOf func(mount, device uint64) dataset.Mount) {
 	dir := t.TempDir()
 	root, err := folder.NewRoot(dir, true)
 	must(t, err)
@@ -31,7 +42,7 @@ func TestAVersionOutlastsAMountOnlyWithItsBytes(t *testing.T) {
 		must(t, err)
 		defer f.Close()
 		f.Version = stamp
-		version, err := e.of(f, dataset.Mount{ID: 9, Disks: map[uint64]uint64{f.Device(): mount}})
+		version, err := e.of(f, mountOf(mount, f.Device()))
 		must(t, err)
 		return version
 	}
