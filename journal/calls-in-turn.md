@@ -19,4 +19,4 @@ Three such overruns with no success between them begin a spell of two minutes, a
 
 **Costs.** A process that has had no such overruns never waits. During a spell, a callee that gives no answer holds the others up for 2 to 10 s, and a slow success for up to 30 s.
 Liars that delay their kernels' answers can begin a spell, if a node calls three of them with no honest success between. That costs only time.
-The calls of the swarm and of loans still have a limit of 20 s, which a link of under about 100 bytes a second cannot meet. Only a visit's limit grows.
+The calls of the swarm and of loans still have a limit of 20 s, which a link of under about 100 bytes a second cannot meet. Only a visit's limit grows. So [the thinnest links still crawl](bugs/thinnest-links-starve-follower.md).

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/knownbug"
 )
 
 // A thinLink has one queue for all that its machine sends. What has been queued takes its time, even if its call is given up.
@@ -133,4 +135,18 @@ func TestCallsThatFailOnAQuickLinkKeepTheirPace(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACallGetsThroughTheThinnestLinkInTheEnd(t *testing.T) {
+	onSite(t, func(s *site) {
+		c, broken := newPacedCaller(s), errors.New("none of ten calls in an hour has succeeded")
+		c.link.perByte.Store(int64(time.Second / 20))
+		for range 10 {
+			if _, succeeded := c.call(Member(0), 1); succeeded > 0 {
+				broken = nil
+			}
+			time.Sleep(6 * time.Minute)
+		}
+		knownbug.Expect(s, "thinnest-links-starve-follower", broken)
+	})
 }
