@@ -33,6 +33,7 @@ The simulator no longer excuses a false report by a peer that has misread. The c
 
 Dossiers were at first held back too. Then a sync that failed or was stopped left nothing against a real liar, and the outside check forged-dossier-frames-honest-peer could not tell.
 A dossier is only a claim, which `mete evidence check` judges, so it is filed at once again (`step.Accuse`). `TestAnAccusationIsFiledButNotReported` and `TestASmallFleetDoesNotWaitForASlowConvict` show that.
+That check then held in three runs of four, and could not tell in the other. It plays 15 nights, and needs one in which the liar convicts somebody before it is shut out. That was so in 8 nights of 100, and in 11 of 100 on e4c7020e.
 
 Reporting a conviction as soon as one other member's signed read agrees was considered, and not built. Two members behind one stale cache agree, and would both name honest peers.
 So with checksums the event still waits for the match. Late reports also uncovered [a long wait for a slow convict](one-flip-strands-whole-fleet.md).
