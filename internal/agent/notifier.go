@@ -27,7 +27,7 @@ type notifier struct {
 	tags   atomic.Pointer[nudge.Tags]
 	// heedsFollowers is false at a member whose followers may lie, since a hint can cost it a request.
 	heedsFollowers atomic.Bool
-	liars          atomic.Bool // nodes may lie
+	liars          atomic.Bool // nodes may lie, or the terms are not known yet
 	noRoster       atomic.Bool
 	met            acquaintances
 
@@ -39,6 +39,7 @@ type notifier struct {
 func newNotifier(host *mesh.Host) *notifier {
 	n := &notifier{hints: make(chan hint), orders: make(chan struct{}, 1), host: host}
 	n.tags.Store(nudge.TagsOf(nil))
+	n.liars.Store(true)
 	n.met.addresses = map[string]bool{}
 	host.Handle(mesh.NudgeProtocol, n.receive)
 	host.OnIntroduction(n.meet)

@@ -7,10 +7,11 @@ package mesh
 // So any node can pass a goodbye on, and none can forge one. An agent keeps the secret in its folder, and after a crash
 // its next run says goodbye for the last. A node hands its roll on while it runs, and when it leaves;
 // see spread.go and goodbye.go.
+//
+// A goodbye leaves the run's entry on the roll, marked as left. That entry may be the only proof that the run took the seat of one which crashed.
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -63,8 +64,12 @@ func (r Run) Seat() Run {
 // A RollEntry is a Run's introduction, or else the goodbye that reveals a Secret.
 type RollEntry struct {
 	Run
+	Left   bool   `json:"left,omitempty"` // the Run has said goodbye since
 	Secret string `json:"secret,omitempty"`
 }
+
+// IsExpected reports whether the entry is the introduction of a Run that has not said goodbye.
+func (e RollEntry) IsExpected() bool { return e.Secret == "" && !e.Left }
 
 // A rollLine is a RollEntry as it is sent. It gives an age, since the clocks of two machines may differ.
 type rollLine struct {
@@ -111,6 +116,12 @@ func (r *roll) put(e RollEntry, m Meeting) bool {
 	return !known
 }
 
+// markLeft notes that an expected run has said goodbye. The entry keeps the time at which the run was last heard from. The lock is held.
+func (r *roll) markLeft(e RollEntry) {
+	r.put(RollEntry{Run: e.Run, Left: true}, r.entries[e])
+	delete(r.entries, e)
+}
+
 // add enters what a caller says of itself. An entry supersedes the runs that it ends.
 func (r *roll) add(e RollEntry, m Meeting) {
 	r.mu.Lock()
@@ -120,16 +131,21 @@ func (r *roll) add(e RollEntry, m Meeting) {
 	}
 	r.changed()
 	token := TokenOf(e.Secret)
-	maps.DeleteFunc(r.entries, func(old RollEntry, met Meeting) bool {
-		ended := old.Secret == "" && (old.Token == token || old.Address == e.Address && old.Seat() == e.Seat())
-		return ended && old != e && !met.At.After(m.At)
-	})
+	for old, met := range r.entries {
+		if old.Secret != "" || old == e || met.At.After(m.At) {
+			continue
+		} else if old.Address == e.Address && old.Seat() == e.Seat() {
+			delete(r.entries, old)
+		} else if old.Token == token && !old.Left {
+			r.markLeft(old)
+		}
+	}
 	if len(r.entries) > MaxDirectory {
 		r.evict()
 	}
 }
 
-// inherit adds another node's roll. The entries keep their ages. If there are too many, the oldest goodbyes go first.
+// inherit adds another node's roll. The entries keep their ages. If there are too many, the oldest of those that expect nobody go first.
 func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -151,20 +167,32 @@ func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
 			latest[e.Seat()] = m.At
 		}
 	}
-	maps.DeleteFunc(r.entries, func(e RollEntry, m Meeting) bool {
-		return e.Secret == "" && (!m.At.After(goodbyes[e.Token].Add(GoodbyeSlack)) || m.At.Add(ageDoubt).Before(latest[e.Seat()]))
-	})
+	for e, m := range r.entries {
+		if e.Secret == "" && m.At.Add(ageDoubt).Before(latest[e.Seat()]) {
+			delete(r.entries, e)
+		} else if e.IsExpected() && !m.At.After(goodbyes[e.Token].Add(GoodbyeSlack)) {
+			r.markLeft(e)
+		}
+	}
 	if slices.ContainsFunc(added, func(e RollEntry) bool { return !r.entries[e].At.IsZero() }) {
 		r.changed()
 	}
 	if len(r.entries) > MaxDirectory {
 		byWorth := slices.SortedFunc(maps.Keys(r.entries), func(a, b RollEntry) int {
-			return cmp.Or(min(len(a.Secret), 1)-min(len(b.Secret), 1), r.entries[b].At.Compare(r.entries[a].At))
+			return worth(b, r.entries[b]).Compare(worth(a, r.entries[a]))
 		})
 		for _, e := range byWorth[MaxDirectory:] {
 			delete(r.entries, e)
 		}
 	}
+}
+
+// worth orders the entries of a full roll: the expected runs are worth more than all else, and then the later more than the earlier.
+func worth(e RollEntry, m Meeting) time.Time {
+	if e.IsExpected() {
+		return m.At
+	}
+	return m.At.Add(-EnrolledFor)
 }
 
 // inheritGoodbyes is inherit for the roll of a node that may lie. Only a goodbye proves itself, and none may push out another entry.
@@ -181,14 +209,14 @@ func (r *roll) addresses() (addresses []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for e := range r.entries {
-		if e.Secret == "" {
+		if e.IsExpected() {
 			addresses = append(addresses, e.Address)
 		}
 	}
 	return addresses
 }
 
-// evict drops the oldest entry of the host that has made most, so that one liar cannot push out the rest. Goodbyes go before introductions.
+// evict drops the entry of least worth of the host that has made most, so that one liar cannot push out the rest.
 func (r *roll) evict() {
 	counts, busiest := map[string]int{}, ""
 	for _, m := range r.entries {
@@ -199,11 +227,8 @@ func (r *roll) evict() {
 	var oldest RollEntry
 	var at time.Time
 	for e, m := range r.entries {
-		if e.Secret != "" {
-			m.At = m.At.Add(-EnrolledFor)
-		}
-		if m.From == busiest && (at.IsZero() || m.At.Before(at)) {
-			oldest, at = e, m.At
+		if m.From == busiest && (at.IsZero() || worth(e, m).Before(at)) {
+			oldest, at = e, worth(e, m)
 		}
 	}
 	delete(r.entries, oldest)
@@ -260,7 +285,7 @@ func ReadRoll(conn io.Reader) (map[RollEntry]time.Time, error) {
 		} else if json.Unmarshal(lines.Bytes(), &l) != nil || l.Age < 0 || len(l.Secret)+len(l.Token) > maxToken {
 			continue
 		}
-		if l.Secret != "" && l.Run == (Run{}) || l.Secret == "" && fleet.CheckAddress(l.Address) == nil {
+		if l.Secret != "" && l.Run == (Run{}) && !l.Left || l.Secret == "" && fleet.CheckAddress(l.Address) == nil {
 			entries[l.RollEntry] = began.Add(-l.Age)
 		}
 	}
@@ -388,7 +413,7 @@ func (r *roll) has(token string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for e := range r.entries {
-		if e.Token == token {
+		if e.Token == token && e.IsExpected() {
 			return true
 		}
 	}

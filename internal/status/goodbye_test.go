@@ -59,7 +59,7 @@ func TestACrashedNodeStaysDownWhileAllOthersAreReplaced(t *testing.T) {
 // holds reports whether a Host has the run with a token on its roll.
 func holds(h *mesh.Host, token string) bool {
 	for e := range h.SaveRoll().Entries {
-		if e.Token == token {
+		if e.Token == token && e.IsExpected() {
 			return true
 		}
 	}
@@ -96,6 +96,48 @@ func TestACrashedNodeStaysDownWhileAllThatKnewItCrashInTurn(t *testing.T) {
 					}
 				}
 				c.expect(c.watcher(), Standings{Current: nodes, Down: 1})
+			})
+		})
+	}
+}
+
+func TestAReplacedRunStaysReplacedWhenItsSuccessorLeaves(t *testing.T) {
+	for name, row := range map[string]struct {
+		members int
+		honest  bool
+	}{"no roster": {0, true}, "honest members": {12, true}, "members that may lie": {12, false}} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, row.members, func(c *town) {
+				c.report.Job.Byzantine = !row.honest
+				for _, m := range c.members {
+					m.TrustMembers(func() bool { return row.honest })
+				}
+				const nodes, kept = 16, 12
+				hosts := c.followers(nodes, time.Second)
+				for i := range hosts {
+					acquaint(hosts[i], nodes)
+					if i >= kept {
+						c.introduce(hosts[i])
+					}
+				}
+				time.Sleep(time.Minute)
+				for i := kept; i < nodes; i++ {
+					hosts[i].Close()
+					name := fmt.Sprint("f", i)
+					next := c.host(name, must(c.access(name).Identity(c.roster, nil)))
+					acquaint(next, 4)
+					c.introduce(next)
+					next.Leave()
+					next.Close()
+				}
+				c.expect(c.watcher(), Standings{Current: row.members + kept})
+				time.Sleep(11 * time.Minute) // in which the heirs offer their rolls again
+				c.expect(c.watcher(), Standings{Current: row.members + kept})
+
+				third := c.host("f15", must(c.access("f15").Identity(c.roster, nil)))
+				c.introduce(third)
+				third.Close()
+				c.expect(c.watcher(), Standings{Current: row.members + kept, Down: 1})
 			})
 		})
 	}

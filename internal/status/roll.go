@@ -67,7 +67,7 @@ func (w *Watcher) readRoll(q question, p *peerRecord) (addresses []string) {
 		})
 	}
 	for e, at := range held.entries {
-		if e.Secret == "" && time.Since(at) < mesh.EnrolledFor {
+		if e.IsExpected() && time.Since(at) < mesh.EnrolledFor {
 			addresses = append(addresses, e.Address)
 		}
 	}
@@ -77,14 +77,36 @@ func (w *Watcher) readRoll(q question, p *peerRecord) (addresses []string) {
 // A sighting sums up what is known of one run.
 type sighting struct {
 	at      time.Time // when it was last heard from
-	holders []int     // the records whose rolls have it
+	holders []int     // the records whose rolls expect it
+}
+
+// seats has, for each seat and each holder of a roll, when that last heard from a run in the seat. The run may have left since.
+type seats map[mesh.Run]map[int]time.Time
+
+func (s seats) note(run mesh.Run, holder int, at time.Time) {
+	if seat := run.Seat(); s[seat] == nil {
+		s[seat] = map[int]time.Time{holder: at}
+	} else if at.After(s[seat][holder]) {
+		s[seat][holder] = at
+	}
+}
+
+// vouched returns the latest time at which each seat was held, by the word of more holders than may lie.
+func (s seats) vouched(liars int) map[mesh.Run]time.Time {
+	latest := map[mesh.Run]time.Time{}
+	for seat, heard := range s {
+		if len(heard) > liars {
+			latest[seat] = slices.SortedFunc(maps.Values(heard), time.Time.Compare)[len(heard)-1-liars]
+		}
+	}
+	return latest
 }
 
 // records returns the members' records, and then one for each other node of the fleet, in the order of their names. The lock is held.
 func (w *Watcher) records() []peerRecord {
 	members, liars := slices.Clone(w.peers), w.mostLiars()
-	runs := w.sightings()
-	w.dropLeavers(runs, liars)
+	runs, held := w.sightings()
+	w.dropLeavers(runs, held.vouched(liars), liars)
 	byName := w.answering()
 	unconfirmed := map[int][]string{}
 	for _, run := range slices.SortedFunc(maps.Keys(runs), func(a, b mesh.Run) int { return runs[b].at.Compare(runs[a].at) }) {
@@ -140,8 +162,9 @@ func (w *Watcher) answering() map[string]peerRecord {
 }
 
 // sightings merges all the rolls with the answers, and notes the goodbyes. The lock is held.
-func (w *Watcher) sightings() map[mesh.Run]sighting {
-	runs, goodbyes := map[mesh.Run]sighting{}, map[string]time.Time{}
+func (w *Watcher) sightings() (map[mesh.Run]sighting, seats) {
+	runs, taken := map[mesh.Run]sighting{}, seats{}
+	goodbyes, left := map[string]time.Time{}, map[mesh.Run]time.Time{}
 	expired := func(at time.Time) bool { return time.Since(at) > mesh.EnrolledFor && w.checks == nil }
 	see := func(run mesh.Run, at time.Time, holder ...int) {
 		s := runs[run]
@@ -155,7 +178,11 @@ func (w *Watcher) sightings() map[mesh.Run]sighting {
 			if expired(at) {
 				continue
 			} else if e.Secret == "" {
-				see(e.Run, at, holder)
+				if taken.note(e.Run, holder, at); !e.Left {
+					see(e.Run, at, holder)
+				} else if at.After(left[e.Run]) {
+					left[e.Run] = at
+				}
 			} else if token := mesh.TokenOf(e.Secret); at.After(goodbyes[token]) {
 				goodbyes[token] = at
 			}
@@ -178,17 +205,18 @@ func (w *Watcher) sightings() map[mesh.Run]sighting {
 	}
 	maps.DeleteFunc(w.roll.goodbyes, func(_ string, at time.Time) bool { return expired(at) })
 	for run := range runs {
+		see(run, left[run]) // or it would seem to have replaced itself
 		if at, said := goodbyes[run.Token]; said && at.After(w.roll.goodbyes[run.Token]) {
 			w.roll.goodbyes[run.Token] = at
 		}
 	}
-	return runs
+	return runs, taken
 }
 
 // dropLeavers deletes the runs that have said goodbye or been shut out, and those whose name and address a later run has taken.
-// A member that lies could invent such a run, so then that run must have answered. The lock is held.
-func (w *Watcher) dropLeavers(runs map[mesh.Run]sighting, liars int) {
-	latest, trusted := map[mesh.Run]time.Time{}, w.roster
+// A member that lies could invent such a run, so then that run must have answered, or be among the latest that the rolls vouch for. The lock is held.
+func (w *Watcher) dropLeavers(runs map[mesh.Run]sighting, latest map[mesh.Run]time.Time, liars int) {
+	trusted := w.roster
 	if w.options.Access != nil {
 		trusted = w.options.Access.Roster()
 	}

@@ -202,6 +202,13 @@ func TestALiarsRollAffectsOnlyTheLiar(t *testing.T) {
 			say(mesh.RollEntry{Run: victim})
 			say(mesh.RollEntry{Secret: "mine"})
 		}, Standings{Current: 3, Down: 1}},
+		"it marks the node and a successor as left": {func(victim mesh.Run, say func(mesh.RollEntry)) {
+			say(mesh.RollEntry{Run: victim, Left: true})
+			for i := range 3 {
+				victim.Name = fmt.Sprint("f0#later", i)
+				say(mesh.RollEntry{Run: victim, Left: true})
+			}
+		}, Standings{Current: 3, Down: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inTown(t, 3, func(town *town) {
