@@ -11,7 +11,7 @@ Comparing the names of all tests shows 31 that are gone. Two models that had wri
 | `TestAWaitNeedsAnHonestCheckOfEachMirror` | `TestAWaitNeedsEachAgentsOwnCheck`, `TestNoToleranceCoversAWholeMirror` | As strict, now that the first has rows for an unchecked follower among liars with no tolerance. No node's check stands for another's any more, so taking the operator's name gains a follower nothing |
 | `TestWaitForgetsAFollowerBehindNATThatWentWithoutAWord` | `TestWaitCountsAFollowerThatWentWithoutAWord` | Rightly inverted. It checks the exit code, and not the cause |
 | `TestWaitForgetsAFollowerBehindNATThatExitsWhileAllItsMembersAreDown` | `TestOneMemberCanPassOnAGoodbye` | **Not the same case.** The old test was expected to fail. Such a follower [counts as down on purpose](bugs/missed-goodbye-fails-wait.md), and only the row above tests a goodbye that nobody hears |
-| `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` | `TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun` | Both are expected to fail. The new one needs no new ETag for the next run to finish, which is stricter. It no longer checked that this run convicts nobody, and now does again |
+| `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` | `TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun` | Both are expected to fail, and show that a new ETag is the way on. The new one runs in fake time, and also checks that the last run convicts nobody |
 | `TestAHashJoinsMirrorsWithOtherMtimesUnlessPeersMayLie` | `TestAHashJoinsMirrorsWithOtherMtimes` | Stricter. The case that was expected to fail must now pass |
 | `TestAnUnchangedFileIsLookedAtOnlySixTimesAfterItsImport` | `TestAnUnchangedFileIsLookedAtOnlyFiveTimesAfterItsImport` | Stricter, and otherwise the same |
 | `TestNginxLinesAreReadAsJSONWouldReadThem` | `TestPlainEntriesAreReadAsJSONWouldReadThem` | Stricter. It has the same listing, a second reader and three more edits |

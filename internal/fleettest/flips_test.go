@@ -114,10 +114,10 @@ func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
 				f.Always("data", 123_456)
 				f.Peers.Get(f.flags...)
 				f.Peers.AwaitFailure(mismatch)
-				if _, signed := signedFlipCases[name]; name == "quorum" { // a quorum has vouched for the wrong bytes, and a weak sum cannot replace it
+				if _, signed := signedFlipCases[name]; signed { // a quorum has vouched for the wrong bytes
 					f.Peers[0].Await("with a new --seed")
 					f.flags = append(f.flags, "--seed", "mended")
-				} else if !signed {
+				} else {
 					f.paidAtMost(2)
 				}
 				f.Set(nil)

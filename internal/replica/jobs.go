@@ -5,7 +5,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/disk"
-	"mete/internal/job"
 	"mete/internal/protocol/budget"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -58,15 +57,6 @@ func (h *importer) takeFromJob(r *Replica, sameSeal bool) error {
 		h.reads = r.reads
 		depot.KeepRecord(h.store, budget.InheritedRecord)
 		depot.KeepRecord(h.store, budget.ResolvingRecord(r.resolving))
-	}
-	if fresh && !r.Published() && r.storeID == h.job.ID && h.job.Rule == job.Checksum {
-		past, err := depot.ReadPast(r.out)
-		if err != nil {
-			return err
-		}
-		if _, records := depot.Left(h.job, past.Records); verify.Blame(records) != nil {
-			depot.KeepRecord(h.store, verify.Blame(records))
-		}
 	}
 	// A job that was done may find that its fleet has left. Without their done messages it would never leave.
 	if fresh && r.Published() && r.root == h.out && r.night.Job == h.job.ID {

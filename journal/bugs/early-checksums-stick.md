@@ -22,6 +22,8 @@ and every chunk of the file is saved. So a peer either reads saved chunks again 
 
 Once misled peers could finish, we dropped a blamed file's pieces and votes at the next try. That mended this case too, but [hung followers](purged-cache-still-fails-fleet.md), and was undone.
 
-**Fix.** Later runs [begin afresh](../beginning-afresh.md).
+To [begin afresh](../beginning-afresh.md) mended it too, but bought sound files again, and was also undone.
 
-**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`.
+**Left.** It is open. Publish the data before the list, or give a new seed, which agents take from `--seed-file`.
+
+**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` is expected to fail. It also shows that a new seed helps.

@@ -26,6 +26,6 @@ They now report `failed` and stay until the others have concluded too, as after 
 
 **Test.** `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun`. `TestAFirstHashAfterAChangeUnderAKeptETagFailsNoRun` shows the first run, and is expected to fail.
 
-**Since then.** With two of four members holding old bytes, 10 fleets of 40 still failed in every later run. Now that such runs [begin afresh](../beginning-afresh.md), 100 of 100 finish in their second.
-In the first, 88 failed, 10 had a peer that waited, and 2 finished. A1 allows this case, so it is listed as an open issue.
+**Since then.** With two of four members holding old bytes, 10 fleets of 40 still failed in every later run. While such runs [began afresh](../beginning-afresh.md), 100 of 100 finished in their second, but that was undone. The way on is a new ETag.
+In the first run, 88 of 100 failed, 10 had a peer that waited, and 2 finished. A1 allows this case, so it is listed as an open issue.
 To keep the old pieces unsigned was weighed. They must still be vouched for, or one forger makes honest peers buy them again. So they would still form a quorum, and the first run would still fail.

@@ -1,4 +1,4 @@
-# A fleet that failed a right hash through a stale cache fails again after the purge
+# A fleet that failed a right hash through a stale cache fails again after the purge (open)
 
 **Showed.** Three members with liars declared read through one stale cache, and failed the SHA-256. After the purge, each rerun failed at once, and read nothing.
 
@@ -13,9 +13,9 @@ But the job kept its ID, so the old votes stayed valid. A model tester found two
 And followers that took them from members which were still staying waited for ever, in 4 runs of 9 (retrial-hangs-followers). Having such a node ask for the endorsed list turned most of those waits into failures, but 1 run of 8 still hung.
 A hang is worse than a failure whose advice works, so all of it was undone.
 
-**Believed then.** The number of the try must be part of what is signed, and the fleet must agree on it. A new `--seed` does just that, as the error says.
+**Left.** The number of the try must be part of what is signed, and the fleet must agree on it. A new `--seed` does just that, as the error says.
 No program can do it unasked without reading saved chunks again. The disks, the flags and the vault's answers to `HEAD` are the same before the purge and after it. So a rerun that finishes after the purge also reads in every rerun before it, and under every hash that is simply wrong.
 
-**Fix.** Later runs [begin afresh](../beginning-afresh.md), with no signatures at all. That does read the failed file again in each rerun, as A5 allows. [Weak sums](weak-sum-needs-new-seed.md) are left.
+**Tried again.** Later runs [began afresh](../beginning-afresh.md), with no signatures. That bought sound files again, and was undone.
 
-**Test.** `TestTheSameCommandFinishesOnceASharedCacheIsPurged`, `TestAgentsFinishByThemselvesOnceASharedCacheIsPurged` and `TestARerunUnderAWrongHashReadsOnlyAFewCopies`.
+**Test.** `TestTheSameCommandFinishesOnceASharedCacheIsPurged` is expected to fail. It also shows that way on.

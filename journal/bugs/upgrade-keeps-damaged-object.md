@@ -14,6 +14,6 @@ Then to record the debt, and pay it in mid-job. A model tester found that this f
 **Cost.** Once, and before it joins its fleet, each peer hashes those files, and makes one request for each whose sum the listing lacks. A new job then imports the copy, where it would have served it in place.
 
 **Left.** A file of several pieces is still judged in mid-job. That was later played, with a sum that appears at the vault. If the fleet had finished, its next run mends the file, with a SHA-256 or an MD5
-(`TestDamageThatAWholeFleetHasSavedIsMendedOnceASumAppears`). If it had not, the damage has a quorum: a SHA-256 then costs [one failed run](first-hash-blames-fleet.md), and with an MD5 [every run fails](weak-sum-needs-new-seed.md).
+(`TestDamageThatAWholeFleetHasSavedIsMendedOnceASumAppears`). If it had not, the damage has a quorum: [later runs can fail](first-hash-blames-fleet.md) until the file has a new ETag.
 
 **Test.** `TestAFileThatWasSavedWithNoSumIsHeldToItsFirstOne`.

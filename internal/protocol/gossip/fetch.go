@@ -70,7 +70,7 @@ func (g *Gossip) useless(id wire.NoteID) bool {
 	if id.Kind == wire.FarewellNote {
 		return !g.seeksEndorsement() && !g.IsPartner(id.Peer)
 	}
-	return !g.View.HasClaims() || g.View.Unsigned() || g.View.Ledger.Convicted(id.Peer) || id.Kind == wire.EvidenceNote && id.Peer == g.View.Self
+	return !g.View.HasClaims() || g.View.Ledger.Convicted(id.Peer) || id.Kind == wire.EvidenceNote && id.Peer == g.View.Self
 }
 
 // due reports whether a note would be taken if it came now, and is not on its way from this link.

@@ -68,7 +68,7 @@ func (v *View) Hears(from, accused int) bool {
 			raised++
 		}
 	}
-	return raised < questionsPerPeer && !v.misled && !v.unsigned && accused != v.Self && !v.Ledger.Convicted(accused)
+	return raised < questionsPerPeer && !v.misled && accused != v.Self && !v.Ledger.Convicted(accused)
 }
 
 // hear convicts for an equivocation at once. For any other offence it asks the question
@@ -276,7 +276,7 @@ func (s *State) passesChecks(i int, root dataset.Hash, data []byte) bool {
 // convict acts on evidence that this peer has checked in full. A forgery convicts all who signed that root.
 func (s *State) convict(e *wire.Evidence) {
 	peer := e.Accused()
-	if peer == s.Self || s.unsigned || !s.ledger.Convict(e) { // only a flipped read can have made this peer's own word false
+	if peer == s.Self || !s.ledger.Convict(e) { // only a flipped read can have made this peer's own word false
 		return
 	}
 	s.recordNote(e)
