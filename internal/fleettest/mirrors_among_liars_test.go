@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -56,6 +57,24 @@ func TestAHashJoinsMirrorsAmongLiarsAndConvictsNoReader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadersOfTwoMirrorsJoinUpThoughOneMemberIsDown(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		serveMirrors(f, data, data)
+		startAmongLiars(f, f.Peers[:3], "get", data)
+		time.Sleep(3 * time.Minute)
+		var broken error
+		for _, p := range f.Peers[:3] {
+			if p.Count(DoneEvent) == 0 {
+				broken = fmt.Errorf("%s waits, though only one member is down, as was declared", p.Name)
+			}
+		}
+		startAmongLiars(f, f.Peers[3:], "get", data) // the way on
+		f.Peers.AwaitDone()
+		knownbug.Expect(f.T, "one-absent-member-strands-mirrors", broken)
+	})
 }
 
 // The first member stands for a liar that says that it reads another mirror. To the second it looks no different.

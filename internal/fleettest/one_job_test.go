@@ -102,6 +102,15 @@ func TestAHashJoinsMirrorsWithOtherMtimes(t *testing.T) {
 	})
 }
 
+func TestReadersOfMirrorsWithNoHashAreToldWhatWouldJoinThem(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		serveMirrors(f, data, data)
+		getOwn(f, onePath, "--faults=byzantine", "--trust-mtime")
+		f.Peers[0].Await(`"mismatch".*--seal, or a hash for every file`)
+	})
+}
+
 func TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders(t *testing.T) {
 	Run(t, 4, func(f *Fleet) {
 		data := Chunks(300, "new")

@@ -66,7 +66,7 @@ A finished member of a fleet of 60 had not greeted all its partners, and so neve
 That fleet also showed an older bug, under the crash rule too. Each mirror's job had its own ring of partners, so a member left without a word to one that then waited for it in the united job. All those jobs now have one ring.
 
 **Costs.** Real liars are not reported in a united job. In one run each, fleets of 4 to 60 read 1.5 to 4.2 copies. If more than ℓ members of a united job read a mirror that is behind, nodes fail or wait, where all used to wait; a rerun finishes once it has caught up.
-A liar can have a finished agent move once in each release, which ties that copy to its hashes. The readers of a small mirror wait while a partner of the finished members is down, and all wait if at most f are elsewhere and the rest are too few.
+A liar can have a finished agent move once in each release, which ties that copy to its hashes. The readers of a small mirror wait while a partner of the finished members is down, and all wait if at most f are elsewhere and the rest are too few. That is the open bug [one-absent-member-strands-mirrors](one-absent-member-strands-mirrors.md).
 
 With no hashes the case is [a limit](../limits-audited.md), and so is united-copy-is-rebought.
 
