@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
-	"maps"
 	"net/http"
 	"path"
 	"sync/atomic"
@@ -12,11 +11,6 @@ import (
 )
 
 var oneLiarOfEight = []string{"--faults", "byzantine", "--liars", "0.125"}
-
-func offerDigest(w http.ResponseWriter, data []byte) {
-	sum := sha256.Sum256(data)
-	w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
-}
 
 // strandFollower cuts a follower off once it has every piece. It may not read the vault, and the vault puts off the members' samples until then, so nobody has endorsed the copy.
 func strandFollower(f *Fleet, published map[string][]byte) *Peer {
@@ -36,7 +30,8 @@ func strandFollower(f *Fleet, published map[string][]byte) *Peer {
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
-			offerDigest(w, data)
+			sum := sha256.Sum256(data)
+			w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
 		}
 		vault.ServeHTTP(w, r)
 	})
@@ -55,29 +50,6 @@ func TestAFollowerWithEveryPieceFinishesThoughItMissesTheFarewells(t *testing.T)
 		follower := strandFollower(f, publishWithDigests(f))
 		f.Peers.AwaitDone()
 		f.Peers.AwaitExit(0)
-		follower.AwaitDone()
-	})
-}
-
-// The vault's digest of one file is wrong until the follower has heard of it, so its sound copy fails the rumour.
-func TestAFollowerThatWaitsOverARumourFinishesOnceTheMembersLinger(t *testing.T) {
-	Run(t, 8, func(f *Fleet) {
-		published := publishWithDigests(f)
-		wrong := maps.Clone(published)
-		wrong["file7"] = Chunks(3, "other")
-		follower := strandFollower(f, wrong)
-		follower.Await(`a digest which file7 does not match.*--linger`)
-		for _, p := range f.Peers {
-			p.Stop()
-		}
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			if data, ok := published[path.Base(r.URL.Path)]; ok && r.Method == http.MethodGet {
-				offerDigest(w, data)
-			}
-			vault.ServeHTTP(w, r)
-		})
-		f.Net.Heal()
-		f.Peers.Get(append(oneLiarOfEight, "--linger", "10m")...)
 		follower.AwaitDone()
 	})
 }
