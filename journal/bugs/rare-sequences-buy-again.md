@@ -21,4 +21,15 @@ The model already excused that when the job with hashes came first. Guessing by 
 
 The beginning of a piece that only the unsynced log has is still left there, so a power cut can take it if the kernel has not written it yet. No seed has shown that.
 
+The model also counted a chunk as durable if a power cut had taken it just after it was served, and the next start lasted two seconds. It no longer does.
+
+**Batches.** A seed does not fix the whole course of a run, so a failure need not repeat.
+
+| Seeds | Failed |
+|---|---|
+| 200 from 32200000 | 32200194, the sixth cause |
+| 800 from 32200200 | None |
+| 2,000 from 32300000 | 32301213, which was the sixth cause again. 32300345 and 32301351, with more kinds of change, each bought one chunk and then passed 28 times. The first fits that error of the model. The second is **not traced**. |
+| 2,000 from 32400000 | 32401256, **not traced**. A packed file is damaged, and jobs with a seal, a hash and neither follow. The last buys the pack's two files of one chunk again. |
+
 **Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`.
