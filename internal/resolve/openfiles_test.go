@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func (v openFileCache) look(t *testing.T, age time.Duration) (err error) {
 				err = errTookOld
 			}
 		}
-		if len(v.kept) == 0 && age > 24*time.Hour && time.Since(began) > time.Second {
+		if len(v.kept) == 0 && age > 10*time.Minute && time.Since(began) > time.Second {
 			t.Errorf("a tree at rest took %v", time.Since(began))
 		}
 	})
@@ -83,13 +84,13 @@ func TestAnOpenFileCacheDoesNotPassForATimeZone(t *testing.T) {
 		vault openFileCache
 		age   time.Duration
 	}{
-		"an hour older":          {openFileCache{now, servedFiles{"f": writtenAt("old", -time.Hour)}, 0}, days},
-		"withdrawn":              {openFileCache{now, servedFiles{"f": writtenAt("bad", 3*time.Hour)}, 0}, days},
-		"in a zone":              {openFileCache{now, servedFiles{"f": writtenAt("old", -time.Hour)}, 2 * time.Hour}, days},
-		"of the same minute":     {openFileCache{now, servedFiles{"f": writtenAt("older", -time.Second)}, 0}, days},
-		"still empty":            {openFileCache{now, servedFiles{"f": writtenAt("", -time.Second)}, 0}, days},
-		"alone, of another size": {openFileCache{servedFiles{"f": current}, servedFiles{"f": writtenAt("older", -time.Hour)}, 0}, days},
-		"alone, just replaced":   {openFileCache{servedFiles{"f": current}, servedFiles{"f": writtenAt("old", -time.Hour)}, 0}, 5 * time.Second},
+		"an hour older":                   {openFileCache{now, servedFiles{"f": writtenAt("old", -time.Hour)}, 0}, days},
+		"withdrawn":                       {openFileCache{now, servedFiles{"f": writtenAt("bad", 3*time.Hour)}, 0}, days},
+		"in a zone":                       {openFileCache{now, servedFiles{"f": writtenAt("old", -time.Hour)}, 2 * time.Hour}, days},
+		"of the same minute":              {openFileCache{now, servedFiles{"f": writtenAt("older", -time.Second)}, 0}, days},
+		"still empty":                     {openFileCache{now, servedFiles{"f": writtenAt("", -time.Second)}, 0}, days},
+		"alone, of another size":          {openFileCache{servedFiles{"f": current}, servedFiles{"f": writtenAt("older", -time.Hour)}, 0}, days},
+		"in a zone, as old as its offset": {openFileCache{servedFiles{"f": current}, nil, time.Hour}, time.Hour},
 	} {
 		if err := c.vault.look(t, c.age); err != nil && !errors.Is(err, source.ErrChanged) {
 			t.Errorf("%s: %v", name, err)
@@ -99,6 +100,49 @@ func TestAnOpenFileCacheDoesNotPassForATimeZone(t *testing.T) {
 			t.Errorf("%s, once the cache has let go: %v", name, err)
 		}
 	}
+}
+
+// lookAtNginx lists an nginx with no cache, whose folders each have one file. Their indexes give it a size, and add a zone to its time.
+func lookAtNginx(t *testing.T, size int64, shownSize string, zones map[string]time.Duration) (err error) {
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(100 * time.Hour)))
+		_, err = releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			folder, name := path.Split(r.URL.Path)
+			switch w.Header().Set("Server", "nginx"); name {
+			case "f":
+				sourcetest.AsNginx(w, int(size), lastUpload.Unix())
+			case "":
+				w.Header().Set("Content-Type", "text/html")
+				fmt.Fprintf(w, `<html><head><title>Index of %s</title></head><body><h1>Index of %[1]s</h1><hr><pre><a href="../">../</a>`+"\r\n", folder)
+				shown := lastUpload.Add(zones[folder]).Format("02-Jan-2006 15:04")
+				if _, ok := zones[folder+"sub/"]; ok {
+					fmt.Fprintf(w, "<a href=\"sub/\">sub/</a>   %s       -\r\n", shown)
+				}
+				fmt.Fprintf(w, "<a href=\"f\">f</a>   %s %7s\r\n</pre><hr></body></html>", shown, shownSize)
+			default:
+				http.NotFound(w, r)
+			}
+		}), Terms{})
+	})
+	return err
+}
+
+func TestAFileIsHeldToTheRoundedSizeInNginxsIndex(t *testing.T) {
+	t.Parallel()
+	for shown, fit := range map[string][2]int64{
+		"9999": {9999, 9999}, "20K": {20<<10 - 512, 20<<10 + 511}, "3M": {5 << 19, 7<<19 - 1}, "2G": {3 << 29, 5<<29 - 1},
+	} {
+		for size, want := range map[int64]error{fit[0] - 1: source.ErrChanged, fit[0]: nil, fit[1]: nil, fit[1] + 1: source.ErrChanged} {
+			if err := lookAtNginx(t, size, shown, nil); !errors.Is(err, want) {
+				t.Errorf("%d bytes, shown as %s: %v", size, shown, err)
+			}
+		}
+	}
+}
+
+func TestEachOfNginxsFoldersMayHaveItsOwnZone(t *testing.T) {
+	t.Parallel()
+	sourcetest.Must(t, lookAtNginx(t, 3, "3", map[string]time.Duration{"/sub/": 2 * time.Hour}))
 }
 
 // Each of these vaults answers every request just as one does whose files are the kept ones.

@@ -17,7 +17,7 @@ import (
 type lagFindings struct {
 	lagging, undated []string // as in backend.Listing
 	// inHTML has, by the host of their index, the files that are served beside an HTML index that shows their times.
-	// inNginx has those whose index is nginx's own.
+	// inNginx has, by folder, those whose index is nginx's own. Each folder may be listed in a zone of its own.
 	inHTML, inNginx map[string][]shownTime
 }
 
@@ -41,9 +41,12 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 		f := timeShown(listed, served)
 		if _, byNginx := nginxTime(served); byNginx && (!f.isOffset() || showsOtherSize(listed, served)) { // nginx lists and serves the same mtime
 			l.lagging = append(l.lagging, f.name)
-		} else if inNginxIndex(listed, served) {
-			l.inNginx[folder.Host] = append(l.inNginx[folder.Host], f)
-		} else if served.Size > 0 {
+			return
+		}
+		if in := path.Dir(f.name); inNginxIndex(listed, served) {
+			l.inNginx[in] = append(l.inNginx[in], f)
+		}
+		if served.Size > 0 {
 			l.inHTML[folder.Host] = append(l.inHTML[folder.Host], f)
 		}
 	}
@@ -69,7 +72,7 @@ func (l *lagFindings) allLagging() []string {
 		names = append(names, outOfZone(files)...)
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // A shownTime sets the time that an HTML index shows for a file beside the time that its own server gives that file.

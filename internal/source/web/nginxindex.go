@@ -4,14 +4,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/source/backend"
 )
 
 // No request gets past nginx's open_file_cache, so only the index can show that it serves an old file. This file holds files to all
-// that nginx's HTML index says: their sizes, and times that all have one offset from UTC. See journal/bugs/open-file-cache-passes-for-zone.md.
+// that nginx's HTML index says: their sizes, and times that have one offset from UTC in each folder. See journal/bugs/open-file-cache-passes-for-zone.md.
 
 // nginxIndexStart comes before the entries of nginx's own HTML index.
 const nginxIndexStart = `</h1><hr><pre><a href="../">../</a>`
@@ -30,13 +28,18 @@ func inNginxIndex(listed, served dataset.File) bool {
 	return byNginx && isBare(listed) && listed.Version != bareVersion && listed.ModTime != 0 && served.ModTime != 0
 }
 
-// showsOtherSize reports whether that index gives a file an exact size which it is not served with.
+var nginxUnits = map[string]int64{"": 1, "K": 1 << 10, "M": 1 << 20, "G": 1 << 30}
+
+// showsOtherSize reports whether that index gives a file a size, exact or rounded, which it is not served with.
 func showsOtherSize(listed, served dataset.File) bool {
-	size, err := strconv.ParseInt(strings.TrimPrefix(listed.Version, bareVersion), 10, 64) // a rounded size ends in a letter
-	return err == nil && size != served.Size
+	text := strings.TrimPrefix(listed.Version, bareVersion)
+	digits := strings.TrimRight(text, "KMG")
+	unit := nginxUnits[text[len(digits):]]
+	shown, err := strconv.ParseInt(digits, 10, 64)
+	return err == nil && unit > 0 && shown != (served.Size+unit/2)/unit // nginx rounds half up
 }
 
-// outOfZone names the files of one nginx that may be stale, given that it adds its present offset from UTC to every time.
+// outOfZone names the files of one index that may be stale, given that nginx adds its present offset from UTC to every time.
 // That offset is 0 by default. If no file has it and they disagree, any of them may be the stale one.
 func outOfZone(files []shownTime) (names []string) {
 	if !slices.ContainsFunc(files, func(f shownTime) bool { return f.ahead != files[0].ahead }) {
@@ -48,14 +51,4 @@ func outOfZone(files []shownTime) (names []string) {
 		}
 	}
 	return names
-}
-
-// zoneInDoubt returns how long to wait before a file's offset is taken for a time zone. If the index
-// shows the present time in UTC, the file may just have replaced one of an hour ago, which the cache still has.
-func zoneInDoubt(listed, served dataset.File, now time.Time) time.Duration {
-	shown := time.Unix(0, listed.ModTime)
-	if f := timeShown(listed, served); !inNginxIndex(listed, served) || f.ahead == 0 || !f.isOffset() || shown.After(now.Add(time.Minute)) {
-		return 0
-	}
-	return shown.Add(time.Minute + backend.CacheLife).Sub(now)
 }
