@@ -241,5 +241,5 @@ func (b *documentBill) noteBytes(bytes int64) {
 
 func (h documentHead) equal(o documentHead) bool {
 	return h.Place == o.Place && h.Counted == o.Counted && h.Download.Sum == o.Download.Sum && h.Download.Trust == o.Download.Trust && h.Download.Edition.Tag == o.Download.Edition.Tag &&
-		h.Download.Edition.Proves == o.Download.Edition.Proves && h.Download.Edition.Written.Equal(o.Download.Edition.Written)
+		h.Download.Tab == o.Download.Tab && h.Download.Edition.Proves == o.Download.Edition.Proves && h.Download.Edition.Written.Equal(o.Download.Edition.Written)
 }

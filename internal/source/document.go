@@ -104,7 +104,11 @@ func (d *Document) FetchObject(ctx context.Context, name string, limit int64) (i
 	if last != nil && last.Edition == now.Edition {
 		return last.text.Open(), nil
 	}
-	paid := &charge{tab: d.tab.Load()}
+	paid := &charge{tab: d.tab.Load(), stamp: backend.SumOf(name)}
+	budget, _ := ctx.Value(budgetKey{}).(Budget)
+	if owed := d.owed(paid.stamp); budget.Most > 0 && owed > 0 && owed+limit > budget.Most {
+		return nil, overBudget(name, limit)
+	}
 	paid.atLeast(limit)
 	body, err := d.source.Open(ctx, dataset.File{Name: name}, 0, backend.WholeFile)
 	if err != nil {
@@ -164,6 +168,7 @@ func (d *Document) fetch(ctx context.Context, limit, size int64, stamp dataset.H
 	if now.firstSeen = time.Now(); last != nil && last.stamp == stamp && (last.Edition == now.Edition || last.Edition.Same(now.Edition)) && !last.firstSeen.IsZero() {
 		now.firstSeen = last.firstSeen
 	}
+	now.Tab = stamp
 	d.last.Store(&now)
 	return now.text.Open(), nil
 }

@@ -2,6 +2,7 @@ package source_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
@@ -140,4 +142,36 @@ func TestAPolledDocumentCostsLittleAndMissesNoChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A memoryTab is a source.Tab that no look empties.
+type memoryTab map[dataset.Hash]int64
+
+func (m memoryTab) Recount(stamp dataset.Hash, was, is int64, _ bool) { m[stamp] += is - was }
+func (m memoryTab) Owed(stamp dataset.Hash) int64                     { return m[stamp] }
+
+func TestDamagedAnswersDoNotTakeAnObjectPastTheBudget(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		var downloads atomic.Int64
+		d := source.DocumentIn(InMemory(t, "/", func(w http.ResponseWriter, _ *http.Request) {
+			downloads.Add(1)
+			AsNginx(w, 100, 1)
+			w.Write(make([]byte, 100))
+		}), "list", time.Minute)
+		d.UseTab(memoryTab{})
+		ctx := source.WithBudget(t.Context(), source.Budget{Most: 250})
+		for n, name := range []string{"a", "a", "a", "b"} {
+			text, err := d.FetchObject(ctx, name, 100)
+			if d.Drop(); err == nil {
+				text.Close()
+			}
+			if errors.Is(err, source.ErrCeiling) != (n == 2) {
+				t.Errorf("try %d: %v", n, err)
+			}
+		}
+		if downloads.Load() != 3 {
+			t.Errorf("%d downloads", downloads.Load())
+		}
+	})
 }

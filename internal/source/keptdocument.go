@@ -18,6 +18,8 @@ type Download struct {
 	Size    int64
 	Sum     dataset.Hash // SHA-256
 	Trust   Trust
+	// Tab is the stamp under which it went on the Tab. It vouches for nothing.
+	Tab dataset.Hash
 }
 
 // A Trust says whether a download may have been damaged on its way. Its edition speaks only for the bytes in the vault.
@@ -65,7 +67,7 @@ func (d *Document) IsEmpty() bool { return d.last.Load() == nil }
 
 // Recall gives an empty document the download of an earlier run, unless its text is damaged. That is then as after Forget.
 func (d *Document) Recall(was Download, text io.Reader) {
-	f := fetched{Download: Download{Edition: was.Edition, Trust: was.Trust}}
+	f := fetched{Download: Download{Edition: was.Edition, Trust: was.Trust, Tab: was.Tab}}
 	if was.Trust == readOnce && was.Edition.Size < 0 { // an answer with no length may have been cut
 		f.Trust = suspect
 	}
@@ -135,14 +137,23 @@ func (d *Document) checkSize(ctx context.Context, stamp dataset.Hash) (int64, er
 		return 0, nil
 	}
 	f, _ := FollowUp(ctx, func() (dataset.File, error) { return d.source.Stat(ctx, d.name) }) // the size may come with an error about the version
-	var owed int64
-	if tab := d.tab.Load(); tab != nil {
-		owed = (*tab).Owed(stamp)
-	}
-	if last := d.last.Load(); f.Size > 0 && owed+f.Size > budget.Most && (last == nil || last.Size != f.Size) {
-		return 0, fmt.Errorf("%s has %d bytes, which would take this peer past its limit on reads; %w", d.url, f.Size, ErrCeiling)
+	// The last download may still stand, and then costs nothing. It does not if another version's has been begun.
+	last, owed := d.last.Load(), d.owed(stamp)
+	if mayStand := last != nil && last.Size == f.Size && (owed == 0 || last.Tab == stamp); !mayStand && f.Size > 0 && owed+f.Size > budget.Most {
+		return 0, overBudget(d.url, f.Size)
 	}
 	return max(f.Size, 0), nil
+}
+
+func (d *Document) owed(stamp dataset.Hash) int64 {
+	if tab := d.tab.Load(); tab != nil {
+		return (*tab).Owed(stamp)
+	}
+	return 0
+}
+
+func overBudget(name string, size int64) error {
+	return fmt.Errorf("%s has %d bytes, which would take this peer past its limit on reads; %w", name, size, ErrCeiling)
 }
 
 // Upkeep is what it costs to follow a Document.

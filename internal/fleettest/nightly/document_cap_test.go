@@ -85,25 +85,45 @@ func TestAListKeepsToTheCapBeforeAJobBegins(t *testing.T) {
 }
 
 func TestKillsDoNotTakeTheReadsOfAListPastTheCap(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		var reads atomic.Int64
-		serveSums(f, func(w http.ResponseWriter, req *http.Request, list string) {
-			if w.Header().Set("Content-Length", fmt.Sprint(len(list))); req.Method == http.MethodGet {
-				reads.Add(1)
-				<-req.Context().Done() // so not even the headers arrive
-			}
-		}, func(w http.ResponseWriter, req *http.Request, vault http.Handler) { vault.ServeHTTP(w, req) })
-		p := f.Peers[0]
-		for n := range int64(3) {
-			run := p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--max-reads", fmt.Sprint(2*sumsChunks+5))
-			if !Until(func() bool { return reads.Load() > n || len(run.Events(event.Waiting)) > 0 }) {
-				f.Fatal("it neither reads nor waits")
-			}
-			f.Must(os.MkdirAll(p.Out, 0o755)) // which Kill looks into
-			p.Kill()
-		}
-		if reads.Load() != 2 {
-			f.Errorf("the list was asked for %d times, where the cap allows 2", reads.Load())
-		}
-	})
+	for name, hasLastNights := range map[string]bool{"on the first night": false, "beside the last list, of the same size": true} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				var reads atomic.Int64
+				var tonight atomic.Bool
+				serveSums(f, func(w http.ResponseWriter, req *http.Request, list string) {
+					if !tonight.Load() {
+						http.ServeContent(w, req, "", time.Unix(1000, 0), strings.NewReader(list))
+						return
+					}
+					w.Header().Set("Last-Modified", time.Unix(2000, 0).UTC().Format(http.TimeFormat))
+					if w.Header().Set("Content-Length", fmt.Sprint(len(list))); req.Method == http.MethodGet {
+						if reads.Add(1); hasLastNights { // a check that expects no news is counted by its headers
+							http.NewResponseController(w).Flush()
+						}
+						<-req.Context().Done()
+					}
+				}, func(w http.ResponseWriter, req *http.Request, vault http.Handler) { vault.ServeHTTP(w, req) })
+				p := f.Peers[0]
+				get := func() *Process {
+					return p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--max-reads", fmt.Sprint(2*sumsChunks+5))
+				}
+				if hasLastNights {
+					get().AwaitExit(0)
+				}
+				tonight.Store(true)
+				for n := range int64(3) {
+					run := get()
+					if !Until(func() bool { return reads.Load() > n || len(run.Events(event.Waiting)) > 0 }) {
+						f.Fatal("it neither reads nor waits")
+					}
+					time.Sleep(time.Second)           // of fake time, in which the headers arrive
+					f.Must(os.MkdirAll(p.Out, 0o755)) // which Kill looks into
+					p.Kill()
+				}
+				if reads.Load() != 2 {
+					f.Errorf("the list was asked for %d times, where the cap allows 2", reads.Load())
+				}
+			})
+		})
+	}
 }
