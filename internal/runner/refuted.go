@@ -5,12 +5,19 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
+	"mete/internal/node"
 	"mete/internal/resolve"
 )
 
 // refutedLinger is the longest that a node serves a job which a stale cache has failed, so that the other peers find that out too.
 const refutedLinger = 30 * time.Second
+
+// doubtLimit is the longest that a node which has not failed spends on a look past the cache.
+const doubtLimit = time.Minute
+
+const pastCacheWarning = "a cache has the last version of some files; going on with the versions from past it"
 
 // A refutation finds out whether a job has failed its checksums only because a cache gave its versions. See resolve.Listing.Refutable.
 type refutation struct {
@@ -41,8 +48,8 @@ func (f *refutation) watch(ctx context.Context, t *try, stop func()) func(event.
 		}
 		lookedOrDone = true
 		f.look.Go(func() {
-			if l, err := looker.Look(ctx); err == nil && l.Bypassed() {
-				looker.Peer.Log.Warn("a cache has the last version of some files; going on with the versions from past it")
+			if l, err := looker.Look(ctx); err == nil && l.Bypassed() && l.Data != looker.Listing.Data {
+				looker.Peer.Log.Warn(pastCacheWarning)
 				f.listing, f.linger = &l, time.AfterFunc(refutedLinger, stop)
 			} else {
 				report(e)
@@ -58,4 +65,26 @@ func (f *refutation) conclude(found *findings) {
 			found.rewritten = f.listing
 		}
 	}
+}
+
+// awaitSplit returns once a node that has met another job should unite with it, or has found that only its cache keeps it apart, or ctx ends.
+//
+// An unfinished node looks past its cache before it unites, or when it is deserted. The others may have got past it already,
+// and would not fail this job with it. In the united job, its old bytes would fail it alone, and release those that stay for it.
+func (r *Runner) awaitSplit(ctx context.Context, n *node.Node, events *events) (split bool, past *resolve.Listing) {
+	inDoubt := r.Follow && r.Listing.Refutable() && !r.Listing.Bypassed()
+	for !split && backoff.Sleep(ctx, leastGap) == nil {
+		if split = n.ShouldUnite(); !inDoubt || events.wasDone.Load() || !split && !n.Status().Deserted {
+			continue
+		}
+		inDoubt = false
+		looking, stop := context.WithTimeout(resolve.DoubtingCache(ctx), doubtLimit)
+		l, err := r.Look(looking)
+		if stop(); err == nil && l.Bypassed() && !l.HasOtherChecksums(r.Listing) && !events.wasDone.Load() {
+			r.Peer.Log.Warn(pastCacheWarning)
+			return false, &l
+		}
+		split = n.ShouldUnite() // as of now
+	}
+	return split, nil
 }

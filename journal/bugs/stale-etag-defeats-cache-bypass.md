@@ -14,6 +14,7 @@ The failure is the signal because every node reaches it, whereas only the reader
 
 **Cost.** Such a fleet first reads the old bytes from the cache. The vault served 2.1 copies in the tester's case. A sync that does not fail costs nothing more.
 If the checksum is simply wrong, the second look makes a cache fetch each file once more, for the whole fleet.
-A `get` serves the failed job for 30 s at most. A node that has not failed by then, or that starts later, is alone on the cache's listing, and may wait until the cache has caught up.
+A `get` serves the failed job for 30 s at most. A node that has not failed by then, or that starts later, [looks past the cache when it meets the others](late-get-fails-on-cache.md).
+A query that has not helped [is not used again](early-list-poisons-cache-bypass.md).
 
 **Test.** `TestAFleetGetsPastACacheThatHasTheLastVersionOfASummedFile`. It replaces a test that expected the old job's own read to get the new bytes.

@@ -3,16 +3,20 @@ package nightly
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"mete/internal/event"
 	. "mete/internal/fleettest"
+	"mete/internal/knownbug"
 )
 
 // A cache like nginx's has a file's last version, under that version's ETag, and passes queries on.
@@ -59,6 +63,108 @@ func TestAFleetGetsPastACacheThatHasTheLastVersionOfASummedFile(t *testing.T) {
 						f.Errorf("%s is not the vault's version (%v)", path, err)
 					}
 				}
+			})
+		})
+	}
+}
+
+// A queryCache stands before one file, and keeps its first answer to each query for ever.
+type queryCache struct {
+	mu      sync.Mutex
+	vault   []byte
+	written int64
+	kept    map[string]http.HandlerFunc
+}
+
+// newQueryCache returns one that has kept old, and the flags of a get that wants current.
+func newQueryCache(f *Fleet, old, current []byte) (*queryCache, []string) {
+	c := &queryCache{kept: map[string]http.HandlerFunc{}}
+	c.upload(old)
+	c.answer("")
+	f.Vault.Put("tree/f", current)
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/f") {
+			c.answer(r.URL.RawQuery)(w, r)
+		} else {
+			http.NotFound(w, r)
+		}
+	})
+	return c, []string{"--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, "%x  f\n", sha256.Sum256(current))), "--files-from-checksums"}
+}
+
+func (c *queryCache) upload(data []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.vault, c.written = data, c.written+1000
+}
+
+func (c *queryCache) answer(query string) http.HandlerFunc {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if data, written := c.vault, c.written; c.kept[query] == nil {
+		c.kept[query] = func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, written, len(data)))
+			http.ServeContent(w, r, "", time.Unix(written, 0), bytes.NewReader(data))
+		}
+	}
+	return c.kept[query]
+}
+
+func TestALateMemberGetsPastTheCacheThatItsFleetHas(t *testing.T) {
+	for name, kept := range map[string]int{"of the same size": 20, "of another size": 17} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				current := Chunks(20, "new")
+				cache, flags := newQueryCache(f, Chunks(kept, "old"), current)
+				cache.upload(current)
+				var runs []*Process
+				for n, p := range f.Peers {
+					if n == 3 {
+						for _, run := range runs {
+							run.Await(`"event":"done"`)
+						}
+					}
+					runs = append(runs, p.Start("get", p.URL()+"tree/", append(flags, "--faults=crash", "--beta=0.25")...))
+				}
+				for _, run := range slices.Backward(runs) {
+					run.AwaitExit(0)
+				}
+				if got, err := os.ReadFile(filepath.Join(f.Peers[3].Out, "f")); !bytes.Equal(got, current) {
+					f.Errorf("the late member does not have the vault's version (%v)", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAGetInMidUploadDoesNotSpoilTheWayPastACache(t *testing.T) {
+	for name, early := range map[string][]byte{"before the file": nil, "in the middle of it": Chunks(10, "half")} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				current := Chunks(20, "new")
+				cache, flags := newQueryCache(f, Chunks(20, "old"), current)
+				p := f.Peers[0]
+				get := func() int { return p.Start("get", p.URL()+"tree/", flags...).Wait() }
+				if early != nil {
+					cache.upload(early)
+				}
+				if get() == 0 {
+					f.Fatal("a get in mid-upload has succeeded")
+				}
+				if cache.upload(current); get() != 0 {
+					f.Fatal("a get after the upload has failed")
+				} else if early != nil {
+					return
+				}
+				p.Out += "-new"
+				var broken error
+				if get() != 0 {
+					broken = errors.New("a get into a new folder has failed after the upload")
+					if get() != 0 {
+						f.Fatal("so has its second run")
+					}
+				}
+				knownbug.Expect(f, "early-get-spoils-first-query", broken)
 			})
 		})
 	}
