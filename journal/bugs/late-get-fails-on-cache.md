@@ -10,6 +10,6 @@
 
 **Cost.** One more look, of at most a minute, before such a node unites. A cache in front of a mirror then fetches each file once more, for all its nodes together.
 
-**Left.** If that look fails, or its query [has been spoilt](early-list-poisons-cache-bypass.md), the node unites as before.
+**Left** (`late-get-asks-once`). To wait for an answer would stall a node whose mirror is down, although its peers could serve it. So if that look fails, or its query [has been spoilt](early-list-poisons-cache-bypass.md), the node unites or waits as before.
 
 **Test.** `TestALateMemberGetsPastTheCacheThatItsFleetHas`.

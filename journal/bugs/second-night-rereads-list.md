@@ -8,6 +8,6 @@
 
 **Fix.** The kept list records the stamp under which it was counted. If the tab has reads under another stamp, the kept list does not stand, and the cap applies. A repository's list is counted under its name, and is not read again past the cap.
 
-**Left.** If `HEAD` gives the new list the kept one's stamp, as a stale cache does, the cap still skips it.
+**Left** (`stale-head-passes-cap`). If `HEAD` gives the new list the kept one's stamp, as a stale cache does, the cap still skips it.
 
 **Test.** `TestKillsDoNotTakeTheReadsOfAListPastTheCap` and `TestDamagedAnswersDoNotTakeAnObjectPastTheBudget`.

@@ -12,6 +12,7 @@ import (
 
 	"mete/internal/event"
 	. "mete/internal/fleettest"
+	"mete/internal/knownbug"
 )
 
 // These tests are of lists of checksums that are read before there is a job to count them in.
@@ -85,19 +86,25 @@ func TestAListKeepsToTheCapBeforeAJobBegins(t *testing.T) {
 }
 
 func TestKillsDoNotTakeTheReadsOfAListPastTheCap(t *testing.T) {
-	for name, hasLastNights := range map[string]bool{"on the first night": false, "beside the last list, of the same size": true} {
+	for name, c := range map[string]struct{ hasLastNights, staleHead bool }{
+		"on the first night":                     {},
+		"beside the last list, of the same size": {hasLastNights: true},
+		"which a cache still describes":          {hasLastNights: true, staleHead: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, 1, func(f *Fleet) {
 				var reads atomic.Int64
 				var tonight atomic.Bool
 				serveSums(f, func(w http.ResponseWriter, req *http.Request, list string) {
-					if !tonight.Load() {
+					if !tonight.Load() || c.staleHead && req.Method == http.MethodHead {
+						w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, 1000, len(list)))
 						http.ServeContent(w, req, "", time.Unix(1000, 0), strings.NewReader(list))
 						return
 					}
+					w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, 2000, len(list)))
 					w.Header().Set("Last-Modified", time.Unix(2000, 0).UTC().Format(http.TimeFormat))
 					if w.Header().Set("Content-Length", fmt.Sprint(len(list))); req.Method == http.MethodGet {
-						if reads.Add(1); hasLastNights { // a check that expects no news is counted by its headers
+						if reads.Add(1); c.hasLastNights { // a check that expects no news is counted by its headers
 							http.NewResponseController(w).Flush()
 						}
 						<-req.Context().Done()
@@ -107,7 +114,7 @@ func TestKillsDoNotTakeTheReadsOfAListPastTheCap(t *testing.T) {
 				get := func() *Process {
 					return p.Start("get", p.URL()+"tree/", "--checksums", p.URL()+"SUMS", "--max-reads", fmt.Sprint(2*sumsChunks+5))
 				}
-				if hasLastNights {
+				if c.hasLastNights {
 					get().AwaitExit(0)
 				}
 				tonight.Store(true)
@@ -120,7 +127,9 @@ func TestKillsDoNotTakeTheReadsOfAListPastTheCap(t *testing.T) {
 					f.Must(os.MkdirAll(p.Out, 0o755)) // which Kill looks into
 					p.Kill()
 				}
-				if reads.Load() != 2 {
+				if c.staleHead {
+					knownbug.Expect(f, "stale-head-passes-cap", overpaid(int(reads.Load())*sumsChunks, 2*sumsChunks+5))
+				} else if reads.Load() != 2 {
 					f.Errorf("the list was asked for %d times, where the cap allows 2", reads.Load())
 				}
 			})

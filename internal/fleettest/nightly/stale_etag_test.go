@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +75,7 @@ type queryCache struct {
 	vault   []byte
 	written int64
 	kept    map[string]http.HandlerFunc
+	down    atomic.Bool // requests with a query fail
 }
 
 // newQueryCache returns one that has kept old, and the flags of a get that wants current.
@@ -83,7 +85,9 @@ func newQueryCache(f *Fleet, old, current []byte) (*queryCache, []string) {
 	c.answer("")
 	f.Vault.Put("tree/f", current)
 	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/f") {
+		if w.Header().Set("Server", "nginx"); c.down.Load() && r.URL.RawQuery != "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if strings.HasSuffix(r.URL.Path, "/f") {
 			c.answer(r.URL.RawQuery)(w, r)
 		} else {
 			http.NotFound(w, r)
@@ -135,6 +139,30 @@ func TestALateMemberGetsPastTheCacheThatItsFleetHas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALateMemberGetsPastItsCacheAfterAnOutage(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		current := Chunks(20, "new")
+		cache, flags := newQueryCache(f, Chunks(17, "old"), current)
+		cache.upload(current)
+		get := func(p *Peer) *Process {
+			return p.Start("get", p.URL()+"tree/", append(flags, "--faults=crash", "--beta=0.25")...)
+		}
+		for _, run := range []*Process{get(f.Peers[0]), get(f.Peers[1]), get(f.Peers[2])} {
+			run.Await(`"event":"done"`)
+		}
+		cache.down.Store(true)
+		late := get(f.Peers[3])
+		time.Sleep(90 * time.Second)
+		cache.down.Store(false)
+		time.Sleep(time.Minute)
+		var broken error
+		if len(late.Events(event.Done)) == 0 {
+			broken = errors.New("the late member has not finished, although the vault answers again")
+		}
+		knownbug.Expect(f, "late-get-asks-once", broken)
+	})
 }
 
 func TestAGetInMidUploadDoesNotSpoilTheWayPastACache(t *testing.T) {
