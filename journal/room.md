@@ -15,7 +15,7 @@ So estimates failed syncs that fitted, and versions and saved bytes went while t
 | How do separate processes take turns? | On a tight disk a job holds all its remaining blocks in one file, or none. The disk is the account, whatever the users and containers. | Locks on the mount point. Containers see different ones, and two members of one fleet could wait for each other. |
 | What about deleted files that a node has open for deltas? | The node closes them when a sync lacks room. | Waiting out their minute. In the seeded test that held up a sync for 57 seconds. |
 | How is a command's failure told from a full disk? | The free room is watched while it runs. "No space left" in its output widens the margin to a tenth of the disk, and at least 128 MiB. | Those words alone, since they may be about another disk, and every version would go. |
-| What becomes of a failed `--prepare`'s files? | A note lists what was there before the run. The rest is set aside before the next run, unless [it is known to be the command's](who-made-a-file.md) after a full disk. | Always setting them aside, which would use up each bit of room that is freed. Clearing all but the `--local` files, since a version that is fetched again may hold a user's files. |
+| What becomes of a failed `--prepare`'s files? | A note lists what was there before the run. The rest is set aside before the next run, and deleted once [a later run has made it again](who-made-a-file.md). | Always setting them aside, which would use up each bit of room that is freed. Clearing all but the `--local` files, since a version that is fetched again may hold a user's files. |
 | What if a release can never fit? | A lower bound of its need is held to an upper bound of what could be freed, and no version goes. | Deleting them all first. |
 
 **What failed.** At first a jam was broken by exactly the bytes that the winner lacked, and only from a sync that had failed. The records then did not fit, the loser was mostly waiting and not failed,

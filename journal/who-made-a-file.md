@@ -10,14 +10,17 @@ and a file does not say which process made it.
 | Run the command in a private folder | Rejected. `$1` is the version's path, and commands write it into their output. A hook has to run in the version in use |
 | An overlay, seccomp or ptrace | Rejected. They need privileges, or break `sudo` and the servers that a command leaves running |
 | fanotify | Rejected. It names the writer only to root |
-| Look at the open files of the command's processes in `/proc` | Chosen |
+| Look at the open files of the command's processes in `/proc` | Built (079822b7), and undone. It [deleted a file that `mv` had brought from another disk](bugs/full-disk-deletes-moved-file.md), and missed the small files of an untar, which then kept the disk full |
+| Delete only a file whose bytes another file still has | Rejected. A disk with room for the output once would never finish, since one cut output always stays |
+| Set it all aside, and delete what a later run makes again | Chosen |
 
-The agent looks eight times while a writer at 4 GiB a second could fill the free room, at least every 100 ms, and for at most a third of one core's time. A file counts only if it was born during the run,
-since a command may move an older file in and then write to it. A `head` that filled 14 MB of tmpfs was seen in 20 runs of 20, and in 15 of 15 beside eight busy loops on four cores.
+Who wrote a file was the wrong question. What matters is whether the command makes it again, and only another run shows that. A run that was cut counts if it has repeated the whole file, or at least 1 MiB of it.
+A shorter match may be a header, as in the dump of a table that the first run has emptied.
 
-What was not seen is set aside. A later run's file is deleted if a namesake that was set aside begins with all its bytes, so a command that repeats itself leaves one output's worth at most.
+The first try forgot what it had deleted. An untar then set aside the same two parts of its output in turn, for ever. So the agent keeps a hash of each file that was made twice, and at most 32 runs follow at once on such a deletion.
 
-**The costs.** A command that writes many small files can need twice its room after a full disk, and what was set aside stays until somebody deletes it.
-A file that a job finishes in the version in use, during a hook that then finds the disk full, is set aside with the hook's.
+**The costs.** A tight disk takes two or three more runs. Output that differs in each run stays aside until somebody deletes it, and each such run can cost an old version.
+Two runs that both move in a file of the same name and bytes, and both fill the disk, look like a command that makes that file.
+Hooks are [left alone again](bugs/rerun-hook-meets-cut-files.md).
 
-**A test that changed.** `debris.sh` relied on the deletion of every new file. Its command now waits until the agent has logged that it sees the file, and the script asserts what it did before, for the hook too.
+**A test that changed.** While the agent watched `/proc`, `debris.sh` waited until the file had been seen. It is now as it was before.

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/status"
 )
 
@@ -84,6 +87,22 @@ func TestPrepareRunsAgainWithoutWhatAFailedRunHasWritten(t *testing.T) {
 			k.shell("cd out/p0/versions/0002-*.set-aside-1 && grep -q n notes && grep -q m index/notes && test -d own/new")
 		})
 	}
+}
+
+func TestAHookRunsAgainWithoutWhatAFailedRunHasWritten(t *testing.T) {
+	k := newKeeper(t, "--hook", `[ -e "$1/index" ] || { printf cut > "$1/index"; [ -e mended ] && printf whole > "$1/index"; }`)
+	p := k.agent()
+	p.await(t, "the hook failed", 1)
+	p.kill()
+	k.shell("touch mended")
+	k.agent().await(t, "the hook succeeded", 1)
+	var broken error
+	if index, err := os.ReadFile(filepath.Join(k.dir, "out/p0/current/index")); err != nil {
+		t.Fatal(err)
+	} else if string(index) != "whole" {
+		broken = errors.New("the hook has taken its cut file for finished")
+	}
+	knownbug.Expect(t, "rerun-hook-meets-cut-files", broken)
 }
 
 func TestAServerThatTheHookLeavesCanPrintAfterTheAgentHasExited(t *testing.T) {

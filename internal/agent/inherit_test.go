@@ -10,13 +10,12 @@ import (
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/state"
-	"mete/internal/store"
 )
 
 func TestAnAgentGoesOnBesideAStateFolderThatHasLostAllItsRecords(t *testing.T) {
 	killed := errors.New("killed in mid-sync")
 	a := loneAgent(t, func(node.Config) (*node.Node, func(), error) { return nil, nil, killed })
-	a.hook = startHook(t.Context(), "", a.versions, store.Policy{}, a.Log, a.makeRoom)
+	a.hook = startHook(t.Context(), "", a.versions, a.Log, a.makeRoom)
 	defer a.hook.stop()
 	s, err := a.observe(t.Context())
 	if err != nil {

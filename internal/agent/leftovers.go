@@ -1,6 +1,6 @@
 package agent
 
-// This file takes out of a version what a failed run of --prepare or the hook has left there. The next run would otherwise
+// This file takes out of a version what a failed run of --prepare has left there. The next run would otherwise
 // stumble on those files, as mkdir does, or take a cut one for finished, as make does.
 
 import (
@@ -14,7 +14,6 @@ import (
 
 	"mete/internal/carry"
 	"mete/internal/disk"
-	"mete/internal/event"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -49,8 +48,13 @@ func (h *hook) extrasOf(v version) (extras, error) {
 	if err := cmp.Or(err1, err2); err != nil {
 		return extras{}, err
 	}
+	return listBelow(folder, tops.names)
+}
+
+// listBelow lists some entries of an output, and all that they hold. It follows no link.
+func listBelow(folder state.Folder, tops []string) (extras, error) {
 	e := extras{folder, map[string]disk.Info{}}
-	for queue := tops.names; len(queue) > 0; queue = queue[1:] {
+	for queue := tops; len(queue) > 0; queue = queue[1:] {
 		var below []string
 		info, err := e.FS.Stat(e.Out + queue[0])
 		if err == nil && !info.Mount {
@@ -66,13 +70,6 @@ func (h *hook) extrasOf(v version) (extras, error) {
 		}
 	}
 	return e, nil
-}
-
-// leave drops an entry, with the folders that would take it along.
-func (e extras) leave(name string) {
-	for ; name != "/" && name != "." && name != ""; name = filepath.Dir(name) {
-		delete(e.entries, name)
-	}
 }
 
 func (e extras) outlines() map[string]outline {
@@ -93,39 +90,14 @@ func (e extras) changedSince(before map[string]outline) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.entries)), func(name string) bool { return !changed(name) || changed(filepath.Dir(name)) })
 }
 
-// noteBeforeRun comes just before --prepare is started.
-func (r *commandRun) noteBeforeRun() error {
-	return disk.Explain(beforeRunNote.WriteIn(r.before.Folder, r.before.outlines()))
-}
-
-// foreignPolicy returns the part of a policy that says what becomes of files which are not the dataset's.
-func (a *agent) foreignPolicy(p store.Policy) store.Policy {
-	return store.Policy{DeleteForeign: p.DeleteForeign, SetAside: event.ReportAside(a.Report)}
-}
-
-// clearAfterFullDisk takes out of a version whatever a run of the hook may have cut. It calls makeRoom, and returns that function's answer.
-// The version is in use, so it leaves what a process is writing, what is another user's, and all that is made from now on.
-func (h *hook) clearAfterFullDisk(r *commandRun, makeRoom func() bool) bool {
-	if r == nil {
-		return makeRoom()
+// noteBeforeRun comes just before --prepare is started. It returns what it has noted.
+func (h *hook) noteBeforeRun(v version) (map[string]outline, error) {
+	e, err := h.extrasOf(v)
+	if err != nil {
+		return nil, err
 	}
-	e, err := h.deleteOutput(r, h.policy)
-	names := e.changedSince(r.before.outlines())
-	setAside := func() error {
-		names = slices.DeleteFunc(names, func(name string) bool { return gone(e.Out + name) })
-		return e.takeOut(names, store.Policy{SetAside: h.policy.SetAside})
-	}
-	failure := setAside()
-	again := makeRoom()
-	for again && disk.Full(failure) { // a new folder takes room too
-		if failure = setAside(); disk.Full(failure) {
-			again = makeRoom()
-		}
-	}
-	if err = cmp.Or(err, failure); err != nil {
-		h.log.Error("cannot set aside what the hook has left, so some of its files may be cut", "version", r.in, "err", err)
-	}
-	return again && err == nil
+	before := e.outlines()
+	return before, disk.Explain(beforeRunNote.WriteIn(e.Folder, before))
 }
 
 // clearLeftovers sets aside whatever was made or changed in a version since a run of --prepare began that did not pass. The operator may have put it there since.

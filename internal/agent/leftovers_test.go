@@ -2,10 +2,9 @@ package agent
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
+	"strings"
 	"testing"
 
 	"mete/internal/disk"
@@ -14,49 +13,57 @@ import (
 	"mete/internal/store"
 )
 
-func TestALeftoverCountsAsSetAsideOnlyIfAllItsBytesAre(t *testing.T) {
-	t.Parallel()
+// compareRuns sets one run's file aside, lets a later run make its namesake, and reports which of the two stay.
+func compareRuns(t *testing.T, earlier, later string, passed bool) (stay [2]bool) {
 	out := filepath.Join(t.TempDir(), "v")
-	write := func(path, text string) {
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			t.Fatal(err)
-		} else if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+	paths := [2]string{out + store.AsideInfix + "2/d/f", out + "/d/f"}
+	for i, text := range []string{earlier, later} {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(paths[i]), 0o755), os.WriteFile(paths[i], []byte(text), 0o644)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	write(out+store.AsideInfix+"1/d/f", "other")
-	write(out+store.AsideInfix+"2/d/f", "whole")
-	for text, want := range map[string]bool{"": true, "who": true, "whole": true, "wholes": false, "why": false} {
-		write(out+"/d/f", text)
-		info, _ := disk.OS.Stat(out + "/d/f")
-		e := extras{state.At(disk.OS, out), map[string]disk.Info{"/d/f": info, "/d/g": info}}
-		if e.isSetAside("/d/f") != want || e.isSetAside("/d/g") {
-			t.Errorf("a file with %q counts as set aside: %t", text, !want)
+	// A link that was set aside leads to the later file, which is not therefore its own namesake.
+	if err := errors.Join(os.Mkdir(out+store.AsideInfix+"3", 0o700), os.Symlink(out+"/d", out+store.AsideInfix+"3/d")); err != nil {
+		t.Fatal(err)
+	}
+	e, err := listBelow(state.At(disk.OS, out), []string{"/d"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.deleteRemade(asidesOf(out), passed, map[string]fileSum{})
+	return [2]bool{!gone(out + store.AsideInfix + "2"), !gone(out + "/d")}
+}
+
+func TestALeftoverGoesOnlyOnceItHasBeenMadeAgain(t *testing.T) {
+	t.Parallel()
+	long := strings.Repeat("x", leastRemade)
+	for name, c := range map[string]struct {
+		earlier, later string
+		passed         bool
+		stay           [2]bool
+	}{
+		"another file":         {"whole", "why", false, [2]bool{true, true}},
+		"another, passed":      {"why", "whole", true, [2]bool{true, true}},
+		"another end":          {long + "ab", long + "b", false, [2]bool{true, true}},
+		"nothing":              {"whole", "", false, [2]bool{true, false}},
+		"only a header":        {long, long[1:], false, [2]bool{true, false}},
+		"the same":             {"whole", "whole", false, [2]bool{false, false}},
+		"cut sooner":           {long + "more", long, false, [2]bool{false, false}},
+		"cut later":            {long, long + "more", false, [2]bool{false, true}},
+		"the same, and passed": {"whole", "whole", true, [2]bool{false, true}},
+		"shorter, and passed":  {long + "more", long, true, [2]bool{true, true}},
+	} {
+		if stay := compareRuns(t, c.earlier, c.later, c.passed); stay != c.stay {
+			t.Errorf("%s: of the earlier and the later file, these stay: %v", name, stay)
 		}
 	}
 }
 
-// The test stands for a server, such as a database's, that writes a file at the command's request. A bystander would look just the same.
-func TestOutputThatAServerWritesForACommandIsKnownAsItsOwn(t *testing.T) {
+func TestOutputThatDiffersInEachRunGivesBackItsRoom(t *testing.T) {
 	t.Parallel()
-	out := filepath.Join(t.TempDir(), "v")
-	if err := errors.Join(os.Mkdir(out, 0o755), syscall.Mkfifo(out+"/socket", 0o600), createState(out)); err != nil {
-		t.Fatal(err)
+	var broken error
+	if compareRuns(t, "built at 10:00, cut", "built at 10:01, whole", true)[0] {
+		broken = errors.New("the cut file stays aside, and keeps its room")
 	}
-	served := make(chan error, 1)
-	go func() {
-		socket, err := os.OpenFile(out+"/socket", os.O_WRONLY, 0)
-		served <- errors.Join(err, os.WriteFile(out+"/index", []byte("cut"), 0o644), socket.Close())
-	}()
-	run := &commandRun{before: extras{Folder: state.At(disk.OS, out)}, written: map[fileID]bool{}}
-	err := guarded{command: `cat "$1/socket"`, arg: out, lock: prepareLock, output: os.Stderr, watched: run}.run(t.Context(), out, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	} else if err = <-served; err != nil {
-		t.Fatal(err)
-	}
-	if len(run.written) == 0 {
-		err = errors.New("the file would be set aside, and keep its room")
-	}
-	knownbug.Expect(t, "unseen-output-holds-room", err)
+	knownbug.Expect(t, "unrepeated-output-holds-room", broken)
 }

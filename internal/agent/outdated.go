@@ -20,15 +20,15 @@ type passedRun struct{ Before, After map[string]outline }
 var passedRunNote = state.Gob[passedRun]("note-passed-run")
 
 // notePassedRun keeps what reopen needs to undo a run.
-func (t *target) notePassedRun(r *commandRun) error {
+func (t *target) notePassedRun(v version, before map[string]outline) error {
 	if t.Local == nil {
 		return nil
 	}
-	after, err := t.hook.extrasOf(r.in)
+	after, err := t.hook.extrasOf(v)
 	if err != nil {
 		return err
 	}
-	return disk.Explain(passedRunNote.WriteIn(after.Folder, passedRun{r.before.outlines(), after.outlines()}))
+	return disk.Explain(passedRunNote.WriteIn(after.Folder, passedRun{before, after.outlines()}))
 }
 
 // outdatedBy returns the version whose local files a waiting version would get at its switch, if it was prepared with those of another.

@@ -164,18 +164,16 @@ func (t *target) prepareOnce(ctx context.Context, v version) (err error) {
 		return err
 	}
 	if t.PrepareCommand != "" {
-		var run *commandRun
-		if run, err = t.hook.beginRun(v); err != nil {
-			return err
-		} else if err := run.noteBeforeRun(); err != nil {
+		var before map[string]outline
+		if before, err = t.hook.noteBeforeRun(v); err != nil {
 			return err
 		}
 		defer func() {
-			if disk.Full(err) && !t.versions.prepared(v) {
-				_, _ = t.hook.deleteOutput(run, t.policy) // whatever stays is set aside before the next run
+			if passed := t.versions.prepared(v); passed || disk.Full(err) {
+				t.deleteRemade(v, before, passed)
 			}
 		}()
-		if why, err := t.runPrepare(ctx, v, previous, run); err != nil {
+		if why, err := t.runPrepare(ctx, v, previous); err != nil {
 			return err
 		} else if why != "" {
 			r := &rejection{v, t.release, fmt.Sprintf("--prepare has rejected %s: %s", t.versions.nameOf(v), why)}
@@ -184,7 +182,7 @@ func (t *target) prepareOnce(ctx context.Context, v version) (err error) {
 			t.Log.Error(r.why)
 			t.Report(event.Event{Event: event.Rejected, Reason: r.why, Path: t.versions.path(v)})
 			return r
-		} else if err := t.notePassedRun(run); err != nil {
+		} else if err := t.notePassedRun(v, before); err != nil {
 			return err
 		} else if err := passedNote.Write(t.versions.path(v), []byte("yes")); err != nil {
 			return err
@@ -200,7 +198,7 @@ func (t *target) prepareOnce(ctx context.Context, v version) (err error) {
 }
 
 // runPrepare runs the command, and returns why the version is rejected, or "".
-func (t *target) runPrepare(ctx context.Context, v, previous version, run *commandRun) (why string, err error) {
+func (t *target) runPrepare(ctx context.Context, v, previous version) (why string, err error) {
 	overrides, err := t.versions.overrides()
 	if err == nil { // the version may have been made before there was a command
 		err = overrides.PartAll(t.versions.path(v))
@@ -230,7 +228,7 @@ func (t *target) runPrepare(ctx context.Context, v, previous version, run *comma
 	t.preparing = v
 	t.openShelf(jobRunning) // the command may take hours
 	wasFull := t.versions.watchRoom(ctx)
-	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output.writer, outputReader: output.reader, watched: run,
+	failure := guarded{command: t.PrepareCommand, arg: t.versions.publicPath(v), lock: prepareLock, output: output.writer, outputReader: output.reader,
 		env: []string{previousVariable + "=" + previousPath, changedVariable + "=" + changed}}.run(ctx, t.versions.locked(), t.Log)
 	output.finish()
 	said := output.lastLine()

@@ -6,8 +6,8 @@
 
 **Cause.** Whatever was born during the run, and had the agent's owner, counted as the command's.
 
-**Fix.** A file is deleted only if one of the command's processes was seen to have it open for writing, or if its bytes are set aside already. See [who made a file](../who-made-a-file.md).
+**Fix.** A file is set aside, and is deleted only once a later run has made it again. See [who made a file](../who-made-a-file.md).
 
-**Left.** Files that were not seen are set aside, and keep their room. `TestOutputThatAServerWritesForACommandIsKnownAsItsOwn` is marked.
+**Left.** Output that differs in each run keeps its room. `TestOutputThatDiffersInEachRunGivesBackItsRoom` is marked.
 
-**Tests.** `bystander.sh` in `agent-room-commands.txtar`, and `TestALeftoverCountsAsSetAsideOnlyIfAllItsBytesAre`.
+**Tests.** `bystander.sh` in `agent-room-commands.txtar`, and `TestALeftoverGoesOnlyOnceItHasBeenMadeAgain`.

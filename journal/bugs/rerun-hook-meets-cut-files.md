@@ -6,6 +6,7 @@
 
 **Cause.** The agent removed nothing from a version in use.
 
-**Fix.** Right after such a failure it deletes what it has seen the hook write, and sets aside the rest of that run's changes. See [who made a file](../who-made-a-file.md).
+**Still open.** 079822b7 cleared the version after a full disk. That [deleted a file's only copy](full-disk-deletes-moved-file.md) and [dropped a `--local` file](rerun-hook-drops-local-file.md), which was worse, and so it was undone.
+In a version that is in use, the hook's files cannot be told from a job's, and its changes to older files cannot be undone. See [who made a file](../who-made-a-file.md).
 
-**Test.** `debris.sh --hook` in `agent-room-commands.txtar`.
+**Test.** `TestAHookRunsAgainWithoutWhatAFailedRunHasWritten` is marked.
