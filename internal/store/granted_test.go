@@ -135,28 +135,30 @@ func TestARenamedFileBringsNoGrantAlongAndIsOpenedToNobody(t *testing.T) {
 		"out of a closed folder":  {"old/** file-mode=600", 0o600, 0o600},
 		"within a closed copy":    {"** file-mode=600", 0o600, 0o644},
 	} {
-		t.Run(name, func(t *testing.T) {
-			at, mem := inMemory(t)
-			rule := func(text string) {
-				path := state.Overrides.In(state.Dir(at.out))
-				must(t, disk.Replace(mem, path, path+disk.TempSuffix, func(f disk.File) error { _, err := f.WriteAt([]byte(text+"\n"), 0); return err }))
-			}
-			first := newJob("2", dataset.File{Name: "old/f", Size: 9})
-			at.finish(newJob("1", dataset.File{Name: "old/f", Size: 9}))
-			rule(c.rules)
-			at.finish(first)
-			next := newJob("3", dataset.File{Name: "new/f", Size: 9})
-			next.contents = first.contents
-			s, _ := at.open(next)
-			_, err := s.Adopt(0, at.out+"/old/f", true)
-			must(t, err)
-			s.Record(next.piece(0))
-			must(t, errors.Join(s.Publish(), s.Close()))
-			at.hasModes(map[string]fs.FileMode{"new/f": c.renamed})
-			rule("other mode=600")
-			at.finish(newJob("4", dataset.File{Name: "new/f", Size: 9, Version: "4"}))
-			at.hasModes(map[string]fs.FileMode{"new/f": c.undone})
-		})
+		for how, link := range map[string]bool{"linked": true, "copied": false} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				at, mem := inMemory(t)
+				rule := func(text string) {
+					path := state.Overrides.In(state.Dir(at.out))
+					must(t, disk.Replace(mem, path, path+disk.TempSuffix, func(f disk.File) error { _, err := f.WriteAt([]byte(text+"\n"), 0); return err }))
+				}
+				first := newJob("2", dataset.File{Name: "old/f", Size: 9})
+				at.finish(newJob("1", dataset.File{Name: "old/f", Size: 9}))
+				rule(c.rules)
+				at.finish(first)
+				next := newJob("3", dataset.File{Name: "new/f", Size: 9})
+				next.contents = first.contents
+				s, _ := at.open(next)
+				_, err := s.Adopt(0, at.out+"/old/f", link)
+				must(t, err)
+				s.Record(next.piece(0))
+				must(t, errors.Join(s.Publish(), s.Close()))
+				at.hasModes(map[string]fs.FileMode{"new/f": c.renamed})
+				rule("other mode=600")
+				at.finish(newJob("4", dataset.File{Name: "new/f", Size: 9, Version: "4"}))
+				at.hasModes(map[string]fs.FileMode{"new/f": c.undone})
+			})
+		}
 	}
 }
 
@@ -180,4 +182,15 @@ func TestANewFolderKeepsNothingOfAPublishThatWasCutShort(t *testing.T) {
 		at.finish(newJob("3", dataset.File{Name: "new/sub/f", Size: 9, Version: "3"}))
 		at.hasModes(map[string]fs.FileMode{"new/sub": 0o755})
 	}
+}
+
+func TestAnotherFileOfTheSizeOfAClosedOneIsOpen(t *testing.T) {
+	t.Parallel()
+	at, mem := inMemory(t)
+	at.finish(newJob("1", dataset.File{Name: "old", Size: 9}))
+	closed := at.access("old")
+	closed.Perm = 0o600
+	must(t, mem.SetAccess(at.out+"/old", closed))
+	at.finish(newJob("2", dataset.File{Name: "new", Size: 9}))
+	at.hasModes(map[string]fs.FileMode{"new": 0o644})
 }

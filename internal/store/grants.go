@@ -33,7 +33,8 @@ type accessPlan struct {
 	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
 	// withheldByID has the bits that the source has taken from those files.
 	withheldByID func() map[uint64]fs.FileMode
-	newFile      func() (disk.Access, error) // probeNew, once
+	withdrawn    func() map[disk.Access]func() lookalikes // see renamed.go
+	newFile      func() (disk.Access, error)              // probeNew, once
 	newFolder    func() (disk.Access, error)
 	mu           sync.Mutex
 	protected    []uint64 // those that lose their write bits, because the new copy shares them
@@ -77,7 +78,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 			return p.addFile(fsys, file)
 		})
 	}
-	p.lastIDs, p.withheldByID = nil, nil // they are large
+	p.lastIDs, p.withheldByID, p.withdrawn = nil, nil, nil // they are large
 	return p, err
 }
 
@@ -180,6 +181,7 @@ func (p *accessPlan) separateShared() error {
 }
 
 func (p *accessPlan) indexLast() {
+	p.withdrawn = sync.OnceValue(p.indexWithdrawn)
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
 		for _, g := range p.last.grants.All() {
 			ids = append(ids, g.ID)
@@ -320,6 +322,9 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		parent, _ := p.grants.Get(disk.Parent(name))
 		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
 		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
+		if p.lastAt && !folder && info.Links == 1 {
+			g.Base = p.asCopied(name, g, info.Size)
+		}
 		if p.lastAt || !folder && info.Links > 1 {
 			return p.asNew(name, g, parent.Left)
 		}
@@ -341,9 +346,8 @@ func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, err
 	if fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL); err != nil || fresh == g {
 		return g, err
 	}
-	const write disk.Use = 2
 	had, gets := p.last.rules.Apply(g.entry(name)), p.last.rules.Apply(fresh.entry(name))
-	if gets.Exceeds(disk.Read, had, disk.Read) || gets.Exceeds(write, had, write) {
+	if opensMore(gets, had) {
 		fresh.Base = fresh.Base.Intersect(g.Base)
 		fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL)
 	}
