@@ -26,6 +26,7 @@ const (
 // The top's name is empty. It returns nil if the source states no modes, and an error if one that does fails to answer.
 // It is no answer if the source refuses the credentials, or shows none of the files, as a path does while it is unmounted.
 // An entry that is denied or absent has fs.ModeTemporary. One whose mode is not known has no permissions.
+// A file whose size is not the sealed one has fs.ModeAppend.
 //
 // Only a path and 'mete vault' state modes. Under a seal, any other web server gets nothing but ranged reads.
 // So a server is asked only if one of its answers has shown what it is, or the caller knows.
@@ -58,7 +59,7 @@ func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool
 	listed := func(f dataset.File) bool {
 		now, found := dataset.Find(listing.Files, f.Name)
 		if found = found && now.Mode.Type() == f.Mode.Type() && now.Mode.Perm() != 0; found {
-			c.narrow(f, now.Mode)
+			c.narrow(f, now.Mode|resized(f, now.Size))
 		}
 		return found
 	}
@@ -149,8 +150,16 @@ func (c *modeCheck) ask(ctx context.Context, f dataset.File, request func(contex
 func (c *modeCheck) askAbout(ctx context.Context, f dataset.File) error {
 	return c.ask(ctx, f, func(ctx context.Context) (fs.FileMode, error) {
 		now, err := c.Stat(ctx, f.Name)
-		return cmp.Or(now.Mode, c.Traits().FileMode), err
+		return cmp.Or(now.Mode, c.Traits().FileMode) | resized(f, now.Size), err
 	})
+}
+
+// resized returns the mark of a sealed file that now has another size, or else 0.
+func resized(f dataset.File, size int64) fs.FileMode {
+	if f.Mode.IsRegular() && size != f.Size {
+		return fs.ModeAppend
+	}
+	return 0
 }
 
 func (c *modeCheck) askAboutFolder(ctx context.Context, f dataset.File, prefix string) error {
@@ -159,7 +168,7 @@ func (c *modeCheck) askAboutFolder(ctx context.Context, f dataset.File, prefix s
 
 // narrow notes the mode that the source now gives to a sealed entry, if that takes anything away. A file's owner keeps what the seal says.
 func (c *modeCheck) narrow(f dataset.File, now fs.FileMode) {
-	was, passing := f.Mode.Perm(), now&fs.ModeTemporary
+	was, passing := f.Mode.Perm(), now&(fs.ModeTemporary|fs.ModeAppend)
 	if !f.Mode.IsDir() {
 		c.found.Store(true)
 	}

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -301,6 +303,7 @@ func Refit(out string, p Policy) error {
 
 // AskAgain is Refit for each copy whose question is due, if the vault answers.
 func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err error) {
+	err = o.askAboutPinned()
 	for out, value := range o.questions.Range {
 		q := *value.(*question)
 		inUse := o.InUse(q.out)
@@ -308,7 +311,7 @@ func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err erro
 			o.questions.CompareAndDelete(out, value) // which frees its list of files
 		} else if !q.isDue(inUse, every) {
 			continue
-		} else if late := q.askLateModes(ctx); q.since.IsZero() && (late.silent || maps.Equal(late.modes, q.modes)) {
+		} else if late := q.askLateModes(ctx).butForResized(q.modes); q.since.IsZero() && (late.silent || maps.Equal(late.modes, q.modes)) {
 			q.asked, q.took = time.Now(), late.took
 			if late.silent { // the time that it took says nothing of the vault's work
 				q.took = value.(*question).took
@@ -319,6 +322,35 @@ func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err erro
 		}
 	}
 	return err
+}
+
+// askAboutPinned makes a question for the copy in use, if that has none and another has, as after a pin to an older version.
+// It asks about the files of the latest seal, and narrows the modes that are on record.
+func (o *Overrides) askAboutPinned() error {
+	var latest *question
+	for _, value := range o.questions.Range {
+		if q := value.(*question); o.InUse(q.out) {
+			return nil
+		} else if latest == nil || q.asked.After(latest.asked) {
+			latest = q
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	copies := o.Copies()
+	at := slices.IndexFunc(copies, o.InUse)
+	if at < 0 {
+		return nil
+	}
+	defer o.lock()()
+	c, err := o.open(copies[at], latest.policy)
+	if c == nil {
+		return err
+	}
+	recorded := func(name string, _ bool) fs.FileMode { g, _ := c.grants.Get(name); return g.Source }
+	o.questions.LoadOrStore(c.out, &question{home: c.home, listed: recorded, modes: map[string]fs.FileMode{}})
+	return nil
 }
 
 // hasLater reports whether another copy that is not in use has been asked about since. The latest may be waiting for its switch.

@@ -122,6 +122,21 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	return lateModes{modes: modes, took: time.Since(began), silent: err != nil}
 }
 
+// butForResized returns the answer with the last one's word on each file that is no longer the sealed one, if there was a last answer.
+// Such a file may be the upload of the next version, which cp -a keeps closed until it is whole.
+func (late lateModes) butForResized(last map[string]fs.FileMode) lateModes {
+	for name, mode := range late.modes {
+		if mode&fs.ModeAppend == 0 || last == nil {
+			continue
+		} else if was, noted := last[name]; noted {
+			late.modes[name] = was
+		} else {
+			delete(late.modes, name)
+		}
+	}
+	return late
+}
+
 // settle takes the grants of a copy that is in place, or of the one that a new copy follows. It copies what it needs, as they are about to be rewritten.
 func (late *lateModes) settle(last *sorted.Map[grant], inPlace bool) {
 	late.last, late.inPlace = newGrants(), inPlace

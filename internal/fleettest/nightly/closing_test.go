@@ -239,13 +239,29 @@ func (r refusal) Write(body []byte) (int, error) {
 func TestAnIdleAgentClosesAFileThatIsClosedAfterSealing(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		files                     int
-		byPath, absent, restarted bool
-	}{"asked": {files: 3}, "listed": {files: 20}, "by path": {files: 3, byPath: true}, "beside an absent file": {files: 3, absent: true}, "restarted": {files: 3, restarted: true}} {
+		files                             int
+		byPath, absent, restarted, pinned bool
+	}{"asked": {files: 3}, "listed": {files: 20}, "by path": {files: 3, byPath: true}, "beside an absent file": {files: 3, absent: true}, "restarted": {files: 3, restarted: true},
+		"pinned": {files: 3, pinned: true}, "pinned and restarted": {files: 3, pinned: true, restarted: true}} {
 		runAlone(t, name, func(f *Fleet) {
 			p, flags, data := f.Peers[0], append(sealOpenly(f, c.files), "--settle", "0s", "--every", "10s"), filepath.Join(f.Dir, DataName)
 			url := map[bool]string{false: p.URL(), true: data + "/"}[c.byPath]
+			flags = append(flags, "--keep", "3")
 			p.Start("agent", url, flags...).Await(switchedEvent)
+			if c.pinned {
+				current := filepath.Join(p.Out, "current")
+				first, err := os.Readlink(current)
+				f.Must(err)
+				for more := range 2 {
+					sealOpenly(f, c.files+1+more)
+					time.Sleep(5 * time.Minute)
+				}
+				if !othersMay(f, current, "in", fmt.Sprint(c.files+1)) {
+					f.Errorf("the third version is closed")
+				}
+				f.Must(errors.Join(os.Symlink(first, current+".next"), os.Rename(current+".next", current)))
+				p.Await("pinned")
+			}
 			if c.restarted {
 				p.Stop()
 				p.Start("agent", url, flags...).Await("done")
@@ -259,6 +275,11 @@ func TestAnIdleAgentClosesAFileThatIsClosedAfterSealing(t *testing.T) {
 				if open := othersMay(f, p.Out, "current", "in/1"); open != (mode == 0o644) || !othersMay(f, p.Out, "current", "in/0") {
 					f.Errorf("five minutes after a chmod to %o, the file is open: %t", mode, open)
 				}
+			}
+			upload := filepath.Join(data, "in/0") // as cp -a makes it
+			f.Must(errors.Join(os.Remove(upload), os.WriteFile(upload, []byte("half"), 0o600)))
+			if time.Sleep(5 * time.Minute); !othersMay(f, p.Out, "current", "in/0") {
+				f.Errorf("the upload of a file's next version has closed the one in use")
 			}
 		})
 	}
