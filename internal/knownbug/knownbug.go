@@ -68,7 +68,7 @@ var notBugs = map[string]kind{
 
 	"united-copy-is-rebought":      limit,
 	"tree-absent-without-exchange": limit,
-	"unseen-output-holds-room":     limit,
+	"unrepeated-output-holds-room": limit,
 
 	"moved-link-dangles-current":  safeStop,
 	"mapped-file-is-taken-away":   safeStop,
