@@ -22,6 +22,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
@@ -124,6 +125,8 @@ type sequence struct {
 	now   terms
 	disks map[string]map[chunkID]*holding
 	again map[string][]chunkID
+	// lenient leaves it to the test to judge again.
+	lenient bool
 	// unversioned has the files that were last known by a seal's versions or by other names, and byHash says that a run then took
 	// them up by their hashes. Until that run is done, they are good for no run that lacks the hashes.
 	unversioned, marked contents // see terms for the second
@@ -418,7 +421,7 @@ func (s *sequence) run(first, last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.members {
-		if len(s.again[p.Name]) > 0 {
+		if len(s.again[p.Name]) > 0 && !s.lenient {
 			p.fatalf("was served %v, though its disk had them", s.again[p.Name])
 		}
 		for _, h := range s.disks[p.Name] {
@@ -529,4 +532,24 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A pack is damaged, and jobs follow with a seal, with hashes and with neither. The seed does not fix who reads what, and two plays in three show it.
+func TestAPackThatWasMendedUnderASealAndSavedUnderHashesIsNotBoughtAgain(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for play := 0; play < 40 && broken == nil; play++ {
+		t.Run(fmt.Sprint(play), func(t *testing.T) { // which waits for the parallel test in it
+			t.Run("fleet", func(t *testing.T) {
+				Run(t, 2, func(f *Fleet) {
+					s := newSequence(f, 32401256)
+					s.lenient = true
+					if s.play(); len(s.again) > 0 {
+						broken = fmt.Errorf("these were bought again: %v", s.again)
+					}
+				})
+			})
+		})
+	}
+	knownbug.Expect(t, "rare-sequences-buy-again", broken)
 }

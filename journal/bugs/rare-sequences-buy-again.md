@@ -30,6 +30,7 @@ The model also counted a chunk as durable if a power cut had taken it just after
 | 200 from 32200000 | 32200194, the sixth cause |
 | 800 from 32200200 | None |
 | 2,000 from 32300000 | 32301213, which was the sixth cause again. 32300345 and 32301351, with more kinds of change, each bought one chunk and then passed 28 times. The first fits that error of the model. The second is **not traced**. |
-| 2,000 from 32400000 | 32401256, which repeats in 10 runs of 10 and is **not traced**. A packed file is damaged, and jobs with a seal, a hash and neither follow. The last buys the pack's two files of one chunk again. |
+| 2,000 from 32400000 | 32401256, which repeats in two runs of three and is **not traced**. A packed file is damaged, and jobs with a seal, a hash and neither follow. The last buys the pack's two files of one chunk again. |
 
-**Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`.
+**Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`. Seed 32401256 has a marked test.
+A second reader found both changes of the model sound.
