@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,19 @@ func TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet(t *testing.T) {
 		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: down}}
 		if r := Run(c); r.Peers[0].Fail == nil {
 			t.Errorf("with %v down, it is not: %v", down, r.Err)
+		}
+	}
+}
+
+func TestALoneMemberUnderAWrongSealSaysWhyItStays(t *testing.T) {
+	t.Parallel()
+	for overdraft, want := range []string{"To have it fail without them, restart it with --overdraft 1", "this peer has failed, and stays for"} {
+		c := Quiet(1, job.Seal, 4, 60)
+		c.Files[0].Checksum, c.WrongHash, c.Leave = true, true, true
+		c.Misled, c.Stale, c.Overdraft = []int{0}, Stale{Peers: []int{0}, Until: time.Hour, OneIn: 1}, int64(overdraft)
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: []int{1, 2, 3}}, {Kind: Outage, At: 2 * time.Minute, For: time.Second, Peers: first(1)}} // which keeps the night going
+		if o := Run(c).Peers[0]; (o.Fail != nil) != (overdraft > 0) || o.Done != 0 || !strings.Contains(o.Waiting, want) {
+			t.Errorf("with an overdraft of %d, it is done at %v, fails with %v, and says: %s", overdraft, o.Done, o.Fail, o.Waiting)
 		}
 	}
 }

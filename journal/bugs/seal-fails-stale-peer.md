@@ -25,3 +25,4 @@ It now waits and says why, unless it has `--overdraft`, or another member's repo
 
 **Test.** `TestAPeerBehindAStaleCacheFinishesUnderASeal` failed before. `TestDrawnNightsWithStalePeersUnderASeal` draws faults around such members, and `TestAWrongSealBesideAHashIsBlamedWithOrWithoutAFleet` keeps the error.
 `TestAStalePeerOutwaitsAFleetThatItHasYetToMeet` was expected to fail. The lone member of the test before it, and of `TestOneNodeThatBlamesASoundSealFailsNoOther`, now has an overdraft.
+`TestALoneMemberUnderAWrongSealSaysWhyItStays` pins the wait of one that has none. One that has failed stays to tell its partners, and no longer says that it "has finished".

@@ -59,7 +59,11 @@ func (l *Leaver) reason() string {
 		}
 		causes = []string{"other peers that are still fetching from it, or may be about to call again"}
 	}
-	return "this peer has finished, and stays for " + strings.Join(causes, " and for ") +
+	ended := "finished"
+	if !l.State.Complete() { // its partners are to learn that the seal or the checksum is wrong
+		ended = "failed"
+	}
+	return "this peer has " + ended + ", and stays for " + strings.Join(causes, " and for ") +
 		". To limit the wait, give --linger or --timeout; to wait in the background, --detach"
 }
 
