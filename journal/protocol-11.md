@@ -10,7 +10,7 @@ The protocol's name may change only once between two releases. So before `mete/1
 | `Claims`, `Answer` | A claim and a holding can have the tag `Digested`: a spare value of an old byte, and then 8 bytes of a digest. A claim's tag is signed. |
 | `Volunteers` | New. It names the members that have offered to read a small job. |
 | `Recipe` | A delta of a piece with a weak root ends with a cryptographic proof. Deltas of blocks travel only under a seal. |
-| `mete-section` | New. A seal's list of files and its history travel between nodes, before the job. |
+| `mete-section` | New. A seal's list of files and its history travel between nodes, before the job. The caller sends a byte every 5 s ([why](bugs/frozen-list-receiver-holds-get.md)). |
 | Shared listings | Their call is gone, with package `listshare`. |
 | `mete-lend` | A request can be the word `content`, which gets no reply. |
 | `mete-thanks` | New, and empty. A borrower that has every piece releases its lenders. |

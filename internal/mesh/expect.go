@@ -17,13 +17,15 @@ type expected struct {
 
 type expectation struct {
 	subject dataset.Hash
-	calls   int // under way
+	since   time.Time // when the node first called
+	calls   int       // under way
 	until   time.Time
 	arrived bool
 }
 
-// Expect notes that the node with a name is calling about a subject. It counts until a while after ended is called, or until just after its first link.
-func (h *Host) Expect(name string, subject dataset.Hash, while time.Duration) (ended func()) {
+// Expect notes that the node with a name is calling about a subject. It counts until just after its first link, or until a while after ended is called.
+// Most nodes are soon satisfied and link to others, so that while is short at first. It grows with the time for which the node has been calling, up to longest.
+func (h *Host) Expect(name string, subject dataset.Hash, longest time.Duration) (ended func()) {
 	x := &h.expected
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -39,19 +41,22 @@ func (h *Host) Expect(name string, subject dataset.Hash, while time.Duration) (e
 			x.nodes[name] = e
 		}
 	}
+	if e.since.IsZero() {
+		e.since = time.Now()
+	}
 	e.subject, e.arrived = subject, false
 	e.calls++
 	return func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		e.calls, e.until = e.calls-1, time.Now().Add(while)
+		e.calls, e.until = e.calls-1, time.Now().Add(min(SettlesWithin+time.Since(e.since), longest))
 	}
 }
 
 const (
 	expireEvery = 256 // nodes that are added
-	// settlesWithin is how long a node may take from its first link to saying what it wants.
-	settlesWithin = 2 * time.Second
+	// SettlesWithin is how long a node may take from its first call to its next step, or from its first link to saying what it wants.
+	SettlesWithin = 2 * time.Second
 )
 
 func (x *expected) expire() {
@@ -63,7 +68,7 @@ func (x *expected) arrive(name string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if e := x.nodes[name]; e != nil && !e.arrived {
-		x.nodes[name] = &expectation{subject: e.subject, until: time.Now().Add(settlesWithin), arrived: true}
+		x.nodes[name] = &expectation{subject: e.subject, until: time.Now().Add(SettlesWithin), arrived: true}
 	}
 }
 

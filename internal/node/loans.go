@@ -5,10 +5,12 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/lend"
@@ -21,6 +23,10 @@ const (
 	borrowAfter = time.Second
 	// longestLending is how long borrowers can keep a node that would otherwise exit.
 	longestLending = time.Hour
+	// explainStayAfter is how long such a node stays before it gives staysForBorrowers as its reason.
+	explainStayAfter  = 5 * time.Second
+	staysForBorrowers = "this peer has finished, and stays for nodes that are fetching the list of files or some pieces from it. " +
+		"To limit the wait, give --linger or --timeout; to wait in the background, --detach"
 	// knownLenders is how many of the followers that a node has met it calls in each round of the members.
 	knownLenders = 8
 )
@@ -216,10 +222,13 @@ func (l *loans) Take(piece int, data []byte) bool {
 // stayForBorrowers returns once nobody borrows from this node or waits for its list of files, or it has stayed for long enough.
 // Those that waited then join the job, so the core must agree again that this node may leave.
 func (l *loans) stayForBorrowers() {
+	explain := sync.OnceFunc(func() { l.report(event.Event{Event: event.Waiting, Reason: staysForBorrowers}) })
 	for began, wasSought := time.Now(), false; time.Since(began) < longestLending; {
 		sought := l.cfg.Sought != nil && l.cfg.Sought()
 		if wasSought = wasSought || sought; !sought && !l.lender.Busy() && !(wasSought && l.isNeeded()) {
 			return
+		} else if time.Since(began) >= explainStayAfter {
+			explain()
 		}
 		select {
 		case <-l.ctx.Done():

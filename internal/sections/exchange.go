@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/mesh"
@@ -30,8 +31,11 @@ const (
 	mostQueues, queuesEach, queueLength = 256, 8, 256
 	// queueLife is how long a queue outlasts its latest caller.
 	queueLife = 10 * time.Minute
-	// returnsWithin is how long a caller may take to call again, or once it has been served to begin its job.
+	// returnsWithin is the longest that a caller may take to call again, or once it has been served to begin its job.
 	returnsWithin = 10 * time.Second
+	// A caller that waits for a section or reads it sends a byte in each beatEvery, and is dropped after goneAfter without one.
+	// Nothing else shows that it has frozen or lost power, since all that it has yet to read may be in its buffers.
+	beatEvery, goneAfter = 5 * time.Second, 20 * time.Second
 )
 
 // An Exchange passes the sections of one output between this node and the others of its fleet. Its methods may be called concurrently.
@@ -132,8 +136,8 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 	}
 	defer x.dismiss(c)
 	stream := x.host.Stream(ctx, from, conn)
-	go func() { // the caller says no more, so this ends when it hangs up
-		conn.Read(make([]byte, 1))
+	go func() {
+		awaitLastBeat(conn, end)
 		end()
 	}()
 	if body == nil {
@@ -159,6 +163,26 @@ func (x *Exchange) answer(ctx context.Context, from mesh.Remote, conn net.Conn) 
 	out.Write(appendFixed([]byte{byte(sending)}, rest)) // Flush reports a failure
 	if _, err := io.Copy(out, io.NewSectionReader(body, rest.Offset, rest.Size-rest.Offset)); err == nil && out.Flush() == nil {
 		<-ctx.Done() // the caller hangs up once it has read all, which its own limit on bandwidth may make much later
+	}
+}
+
+// awaitLastBeat returns when a caller hangs up, or once cut has closed the call of one that is silent.
+func awaitLastBeat(conn net.Conn, cut func()) {
+	silence := time.AfterFunc(goneAfter, cut)
+	defer silence.Stop()
+	for beats := make([]byte, 16); ; silence.Reset(goneAfter) {
+		if _, err := conn.Read(beats); err != nil {
+			return
+		}
+	}
+}
+
+// beat shows the callee that this node is alive, until ctx or the call ends.
+func beat(ctx context.Context, conn net.Conn) {
+	for backoff.Sleep(ctx, beatEvery) == nil {
+		if _, err := conn.Write([]byte{0}); err != nil {
+			return
+		}
 	}
 }
 

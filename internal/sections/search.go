@@ -193,9 +193,9 @@ func (s *search) poll(ctx context.Context) {
 }
 
 // remind keeps a node of --join aware of this one, so that it does not finish and leave meanwhile; see Exchange.Sought.
-// A roster's members are reminded by the polls, and a node that sends the section by that call.
+// A roster's members are reminded by the polls, and a node that sends the section by that call. The gaps stay within what mesh.Host.Expect allows.
 func (s *search) remind(ctx context.Context) {
-	for len(s.join) > 0 && backoff.Sleep(ctx, returnsWithin/2) == nil {
+	for gap := mesh.SettlesWithin * 3 / 4; len(s.join) > 0 && backoff.Sleep(ctx, gap) == nil; gap = min(2*gap, returnsWithin/2) {
 		if point, ok := s.round.lastAnswered(); ok && s.receiver.needsSender() {
 			s.calls.Go(func() { _, _, _ = s.ask(ctx, returnsWithin, point, requestHead{Purpose: polling}) }) // the next may do better
 		}
@@ -221,6 +221,7 @@ func (s *search) ask(ctx context.Context, limit time.Duration, to mesh.Target, h
 		}
 		in := bufio.NewReaderSize(conn.Conn, 16)
 		word, err := in.ReadByte()
+		s.calls.Go(func() { beat(ctx, conn.Conn) })
 		if err == nil && verdict(word) == coming && head.Purpose == following {
 			silence.Stop()
 			s.round.promises.Add(1)

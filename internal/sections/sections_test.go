@@ -26,6 +26,7 @@ import (
 	"mete/internal/mesh/memnet"
 	"mete/internal/source"
 	"mete/internal/state"
+	"mete/internal/throttle"
 )
 
 const (
@@ -45,6 +46,7 @@ type site struct {
 	nodes   []*node
 	// datasets has the names that nodes are to give theirs.
 	datasets map[string]string
+	limits   map[string]*throttle.Throttle // on the downloads of some nodes
 }
 
 type node struct {
@@ -92,6 +94,7 @@ func (s *site) read(ctx context.Context, off int64, buf []byte, progress func(in
 
 func (s *site) add(name string, p Place) {
 	p.Network.Transport, p.Network.Listen = s.net.Machine(name), ":7000"
+	p.Network.Download = s.limits[name]
 	host := must(mesh.NewHost(p.Network))
 	s.Cleanup(host.Close)
 	if dataset := s.datasets[name]; dataset != "" {
@@ -546,6 +549,63 @@ func TestAResumedTransferEndsOnADiskThatRefusesWrites(t *testing.T) {
 	r.body.file.Close() // so that each write fails
 	if r.end() != nil {
 		t.Error("a part has passed for the whole")
+	}
+}
+
+func TestANodeIsSoughtOnlyWhileACallerMayBeOnItsWay(t *testing.T) {
+	const slowly = 100 // bytes a second, at which the section takes about a minute
+	stalled := func(ctx context.Context, _ int64, _ []byte, _ func(int)) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	for name, c := range map[string]struct {
+		rate     int64
+		pausedAt time.Duration
+		sought   time.Duration // for so long after the caller's end or its pause
+	}{
+		"a caller that is served at once": {sought: mesh.SettlesWithin},
+		"a slow reader":                   {rate: slowly, sought: returnsWithin},
+		"a slow reader that freezes":      {rate: slowly, pausedAt: 2*beatEvery + time.Second, sought: goneAfter + returnsWithin - time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				s := newSite(t)
+				if c.rate > 0 {
+					s.limits = map[string]*throttle.Throttle{"n1": throttle.New(throttle.Constant(c.rate))}
+				}
+				s.join(2, "n0:7000")
+				sender, caller := s.nodes[0], s.nodes[1]
+				if sender.shelf.Put(s.section.ID, s.content()); sender.Sought() {
+					t.Fatal("it is sought before any call")
+				}
+				ctx, stop := context.WithCancel(t.Context())
+				var calling sync.WaitGroup
+				defer calling.Wait()
+				defer stop()
+				began, took := time.Now(), make(chan time.Duration, 1)
+				calling.Go(func() {
+					defer func() { took <- time.Since(began) }()
+					if b, err := caller.Get(ctx, caller.shelf, s.section, stalled, nil); err == nil {
+						b.Close()
+					} else if c.pausedAt == 0 {
+						t.Error(err)
+					}
+				})
+				if c.pausedAt > 0 {
+					time.AfterFunc(c.pausedAt, func() { s.net.Partition([]string{"n0"}, []string{"n1"}) })
+				}
+				for time.Sleep(time.Second); sender.Sought() && time.Since(began) < time.Hour; {
+					time.Sleep(time.Second / 4)
+				}
+				stayed, last := time.Since(began), c.pausedAt
+				if last == 0 {
+					last = <-took
+				}
+				if (stayed - last - c.sought).Abs() > time.Second/2 {
+					t.Errorf("it is sought for %v, want %v after %v", stayed, c.sought, last)
+				}
+			})
+		})
 	}
 }
 

@@ -14,3 +14,5 @@ The core must then agree again that the `get` may leave. All this lasts an hour 
 **Cost.** After a very short job, a `get` exits up to 10 s later if such a caller never links to it. While a list is slow to come, each waiting node makes one more call in 5 s.
 
 **Test.** `TestGetsStayForNodesThatAreStillFetchingTheListOfFiles` in internal/fleettest/nightly, which replaces a unit test of the first fix. It failed before.
+
+That fix bred [a hang and slow exits](frozen-list-receiver-holds-get.md), whose mend has shortened the stay.
