@@ -59,11 +59,11 @@ func (l *Leaver) reason() string {
 		}
 		causes = []string{"other peers that are still fetching from it, or may be about to call again"}
 	}
-	ended := "finished"
+	stays := "this peer has finished, and stays for "
 	if !l.State.Complete() { // its partners are to learn that the seal or the checksum is wrong
-		ended = "failed"
+		stays = "this peer has failed, and stays for "
 	}
-	return "this peer has " + ended + ", and stays for " + strings.Join(causes, " and for ") +
+	return stays + strings.Join(causes, " and for ") +
 		". To limit the wait, give --linger or --timeout; to wait in the background, --detach"
 }
 
