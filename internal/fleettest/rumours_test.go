@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -13,7 +14,8 @@ import (
 var oneLiarOfEight = []string{"--faults", "byzantine", "--liars", "0.125"}
 
 // strandFollower cuts a follower off once it has every piece. It may not read the vault, and the vault puts off the members' samples until then, so nobody has endorsed the copy.
-func strandFollower(f *Fleet, published map[string][]byte) *Peer {
+// The misinformed members are sent false digests, and so spread false rumours as liars would.
+func strandFollower(f *Fleet, published map[string][]byte, misinformed ...string) *Peer {
 	followers := f.Followers(1)
 	follower := followers[0]
 	var denied, cut atomic.Bool
@@ -29,6 +31,8 @@ func strandFollower(f *Fleet, published map[string][]byte) *Peer {
 			} else if sample && !cut.Load() {
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return
+			} else if slices.Contains(misinformed, reader) {
+				data = nil
 			}
 			sum := sha256.Sum256(data)
 			w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
@@ -50,6 +54,20 @@ func TestAFollowerWithEveryPieceFinishesThoughItMissesTheFarewells(t *testing.T)
 		follower := strandFollower(f, publishWithDigests(f))
 		f.Peers.AwaitDone()
 		f.Peers.AwaitExit(0)
+		follower.AwaitDone()
+	})
+}
+
+func TestAFollowerThatWaitsOverAFalseRumourFinishesOnceTheMembersLinger(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
+		follower, sound := strandFollower(f, publishWithDigests(f), f.Peers[0].Name), f.Peers[1:]
+		sound.AwaitDone()
+		follower.Await(`does not match.*run them again with --linger`)
+		for _, p := range f.Peers {
+			p.Stop()
+		}
+		f.Net.Heal()
+		sound.Get(append(oneLiarOfEight, "--linger", "10m")...)
 		follower.AwaitDone()
 	})
 }
