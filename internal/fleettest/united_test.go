@@ -27,9 +27,9 @@ func serveTwoMirrors(f *Fleet, first, second []byte, filled int64) *site {
 	return s
 }
 
-func getFromMirrors(peers Peers, data []byte) {
+func getFromMirrors(peers Peers, data []byte, flags ...string) {
 	for _, p := range peers {
-		p.Start("get", "http://"+p.Name+":x@"+VaultHost+"/ref", hashFlag(data), "--beta=0.3")
+		p.Start("get", "http://"+p.Name+":x@"+VaultHost+"/ref", append([]string{hashFlag(data), "--beta=0.3"}, flags...)...)
 	}
 }
 
@@ -100,6 +100,47 @@ func TestAUnitedFleetPartsNoPeerOnceItsMirrorsAgree(t *testing.T) {
 			f.Peers.AwaitDone()
 			f.Peers.AwaitExit(0)
 		}
+	})
+}
+
+func TestAMemberOfAUnitedFleetThatHasLeftExitsWhenItIsRunAgain(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"crash", "byzantine"} {
+		t.Run(faults, func(t *testing.T) {
+			Run(t, 4, func(f *Fleet) {
+				data := Chunks(60, "ref")
+				s := serveTwoMirrors(f, data, data, 800_000_000)
+				getFromMirrors(f.Peers, data, "--faults", faults)
+				f.Peers.AwaitExit(0)
+				s.readsChunks(0, func() {
+					for range 2 {
+						getFromMirrors(f.Peers[:1], data, "--faults", faults)
+						f.Peers[0].AwaitDone()
+						f.Peers[0].AwaitExit(0)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestAMemberThatFinishedAUnitedJobStaysForOneThatNeverDid(t *testing.T) {
+	Run(t, 5, func(f *Fleet) {
+		data := Chunks(60, "ref")
+		serveTwoMirrors(f, data, data, 800_000_000)
+		getFromMirrors(f.Peers[1:], data)
+		f.Peers[1:].AwaitDone()
+		time.Sleep(time.Minute)
+		for _, p := range f.Peers[1:] {
+			p.Kill()
+		}
+		getFromMirrors(f.Peers[1:2], data)
+		if time.Sleep(3 * time.Minute); f.Peers[1].Exited() {
+			f.Fatalf("it has left before the last member came")
+		}
+		getFromMirrors(f.Peers[:1], data)
+		f.Peers[0].AwaitDone()
+		f.Peers[1].AwaitExit(0)
 	})
 }
 

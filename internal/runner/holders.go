@@ -1,6 +1,7 @@
 package runner
 
 // With no roster, a get stays for the unfinished nodes that it has seen in the seats, and they stay for it. A note carries both waits across a restart.
+// With a roster the journal does that, but for the case in united.go.
 
 import (
 	"context"
@@ -39,7 +40,10 @@ func (r *Runner) ReservePort() (reserved bool) {
 // recallHolders takes up the last run's waits, unless an earlier job of this run has handed over its own.
 func (t *try) recallHolders() {
 	d := &t.peer.Debts
-	if !t.peer.Job.Seats || t.peer.Linger != node.UntilFleetDone || len(d.Jobs) > 0 {
+	if !t.peer.Job.Seats {
+		t.recallUnited()
+		return
+	} else if t.peer.Linger != node.UntilFleetDone || len(d.Jobs) > 0 {
 		return
 	}
 	if last, _ := holdersNote.Read(t.Home); last.Job == t.peer.Job.FleetID() {
@@ -51,7 +55,10 @@ func (t *try) recallHolders() {
 
 // noteHolders keeps the note up to date until ctx ends, and once more then.
 func (t *try) noteHolders(ctx context.Context, n *node.Node) {
-	if !t.peer.Job.Seats || t.peer.Linger == node.Forever {
+	if !t.peer.Job.Seats {
+		t.noteUnited(ctx, n)
+		return
+	} else if t.peer.Linger == node.Forever {
 		return
 	}
 	noted, _ := holdersNote.Read(t.Home)
