@@ -101,18 +101,30 @@ func (h *hook) noteBeforeRun(v version) (map[string]outline, error) {
 }
 
 // clearLeftovers sets aside whatever was made or changed in a version since a run of --prepare began that did not pass. The operator may have put it there since.
-// It leaves the copies of the carried files, which are about to be made anew.
+// Of the files that the trip is about to replace, it sets aside those whose bytes may be nowhere else, whether or not there has been a run.
 func (t *target) clearLeftovers(ctx context.Context, v version, trip *carry.Trip) error {
 	before, err := beforeRunNote.Read(t.versions.path(v))
-	if disk.Missing(err) { // if the note is damaged, everything counts as new
+	ran := !disk.Missing(err) // if the note is damaged, everything counts as new
+	if ran {
+		awaitEarlierHook(ctx, prepareLock, t.versions.locked(), t.Log) // a run that was stopped may still be writing
+	}
+	var carried, atRisk []string
+	if trip != nil {
+		carried, atRisk = trip.Names, trip.AtRisk()
+	}
+	if !ran && len(atRisk) == 0 {
 		return nil
 	}
-	awaitEarlierHook(ctx, prepareLock, t.versions.locked(), t.Log) // a run that was stopped may still be writing
 	e, err := t.hook.extrasOf(v)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return err
+	} else if !ran {
+		before = e.outlines()
 	}
-	for _, name := range cmp.Or(trip, new(carry.Trip)).Names {
+	for _, name := range atRisk {
+		delete(before, name)
+	}
+	for _, name := range carried {
 		if _, old := before[name]; old && !e.entries[name].Type.IsDir() {
 			delete(e.entries, name)
 		}

@@ -96,6 +96,29 @@ func (a *agent) lostLocal(v version) bool {
 	return err != nil || a.removed(v, was.files)
 }
 
+// keepLastCopies comes before a version is made from nothing. That may hide that it, or the version in use, has lost its local files,
+// and a waiting version would then take their absence for the user's deletion.
+func (a *agent) keepLastCopies(made version) error {
+	if a.Local == nil {
+		return nil
+	}
+	s, lost := a.versions, []version{made}
+	if inUse := s.current(); inUse != (version{}) && inUse != made && a.lostLocal(inUse) {
+		lost = append(lost, inUse)
+	}
+	all, _ := s.list()
+	uses := s.uses(all)
+	for _, v := range all {
+		root, err := state.Locate(s.path(v))
+		for i := 0; i < len(lost) && err == nil && uses[v].Turn == 0; i++ {
+			if err := carry.Bequeath(disk.OS, root, s.path(lost[i])); err != nil {
+				return cannotCarry(err)
+			}
+		}
+	}
+	return nil
+}
+
 func releasedIn(files dataset.List) func(name string) bool {
 	index := dataset.NewIndex(files)
 	return func(name string) bool { return index.Has(name[1:]) || index.HasBelow(name[1:]) }

@@ -77,7 +77,7 @@ func (a *agent) markUnprepared(v version, files dataset.List) error {
 		return err
 	}
 	if lost {
-		if err := a.hook.forgetLostWork(v); err != nil {
+		if err := cmp.Or(a.hook.forgetLostWork(v), a.keepLastCopies(v)); err != nil {
 			return err
 		}
 	}

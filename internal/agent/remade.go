@@ -47,7 +47,7 @@ func (t *target) deleteRemade(v version, before map[string]outline, passed bool)
 	if err != nil {
 		return
 	}
-	maps.DeleteFunc(e.entries, func(name string, _ disk.Info) bool { _, old := before[name]; return old })
+	maps.DeleteFunc(e.entries, func(name string, info disk.Info) bool { was, old := before[name]; return old && was == outlineOf(info) })
 	if !passed && t.policy.DeleteForeign {
 		e.remove(func(string) bool { return true })
 	} else if freed := e.deleteRemade(asides, passed, t.reruns.made); freed > 0 {

@@ -40,7 +40,19 @@ type Trip struct {
 	Skipped func(path string, err error)
 }
 
-// Begin gives To a copy of each file, in place of whatever an earlier attempt at --prepare has left there.
+// AtRisk returns the files in To that Begin would replace, and whose bytes may be nowhere else. A file does not say who has written it.
+func (t Trip) AtRisk() []string {
+	r, _ := readRecord(state.At(t.FS, t.To)) // with no record, only the bytes count
+	return slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool {
+		if info, err := t.FS.Stat(t.To + name); err != nil || info.Type.IsDir() {
+			return true
+		}
+		was, known := r.Files[name]
+		return known && !t.Shown && was.holds(t.FS, t.To+name) || sameBytes(t.FS, t.To+name, t.From+name)
+	})
+}
+
+// Begin gives To a copy of each file, in place of whatever is there. The caller first sets aside what AtRisk returns.
 func (t Trip) Begin() error {
 	_, err := t.run(true)
 	return err

@@ -3,6 +3,7 @@ package carry
 import (
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -86,6 +87,17 @@ func sumOf(fsys disk.FS, path string) (sum digest.Sum, err error) {
 	return digest.Sum(h.Sum(nil)), nil
 }
 
+func sameBytes(fsys disk.FS, one, other string) bool {
+	ours, err1 := fsys.Stat(one)
+	theirs, err2 := fsys.Stat(other)
+	if err1 != nil || err2 != nil || ours.Size != theirs.Size {
+		return false
+	}
+	x, err1 := sumOf(fsys, one)
+	y, err2 := sumOf(fsys, other)
+	return err1 == nil && err2 == nil && x == y
+}
+
 // readRecord returns a version's record, as the disk bears it out after a stop.
 func readRecord(folder state.Folder) (record, error) {
 	r, err := recordNote.ReadIn(folder)
@@ -115,6 +127,22 @@ func (t Trip) adoptEarlierCopies(folder state.Folder, r record) {
 			}
 		}
 	}
+}
+
+// Bequeath makes the copies in a version its own files, if they came from one that has lost the originals.
+// They may be the last, so they leave the record: no trip then deletes or replaces them, and pruning sets them aside.
+func Bequeath(fsys disk.FS, to, lost string) error {
+	folder := state.At(fsys, to)
+	r, err := readRecord(folder)
+	if err != nil { // a record that cannot be read lets nothing be deleted
+		return nil
+	}
+	known := len(r.Files)
+	maps.DeleteFunc(r.Files, func(name string, f file) bool { return f.From == filepath.Base(lost) && f.holds(fsys, to+name) })
+	if len(r.Files) == known {
+		return nil
+	}
+	return recordNote.WriteIn(folder, r)
 }
 
 // LastCameFrom reports whether the last trip to a version came from another.

@@ -40,14 +40,7 @@ func (p Pruning) Run() {
 
 // isInUse reports whether the version in use has the same bytes under this name.
 func (p Pruning) isInUse(name string) bool {
-	ours, err1 := p.FS.Stat(p.Version + name)
-	theirs, err2 := p.FS.Stat(p.InUse + name)
-	if p.InUse == "" || p.InUse == p.Version || err1 != nil || err2 != nil || ours.Size != theirs.Size || !p.liesIn(p.InUse, name) {
-		return false
-	}
-	one, err1 := sumOf(p.FS, p.Version+name)
-	other, err2 := sumOf(p.FS, p.InUse+name)
-	return err1 == nil && err2 == nil && one == other
+	return p.InUse != "" && p.InUse != p.Version && p.liesIn(p.InUse, name) && sameBytes(p.FS, p.Version+name, p.InUse+name)
 }
 
 // liesIn reports whether no link leads a name out of a version, as into the one that is going.

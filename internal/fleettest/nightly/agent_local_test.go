@@ -168,3 +168,45 @@ func TestEverythingCountsAsChangedOnceTheVersionInUseIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastCopyOfALocalFileOutlivesARollOut(t *testing.T) {
+	hotfix := func(r releaser) {
+		r.publish("H", "H")
+		r.reach("H", r.Peers[0])
+	}
+	lose := func(r releaser) {
+		version, err := filepath.EvalSymlinks(r.keeper(r.Peers[0]).link())
+		r.Must(err)
+		r.Must(os.RemoveAll(version))
+	}
+	for name, c := range map[string]struct {
+		prepare, want string
+		meanwhile     func(releaser)
+	}{
+		"it is edited during the run": {`! grep -qx C "$1/db" || [ -e "$1/../edited" ] || { printf edited > "$1/notes"; touch "$1/../edited"; }`, "edited", hotfix},
+		"its original is lost, and that version comes back": {"true", "first", func(r releaser) {
+			lose(r)
+			Until(func() bool { _, err := os.Stat(filepath.Join(r.Peers[0].Out, "current/db")); return err == nil })
+		}},
+		"its original is lost, and a hotfix follows": {"true", "first", func(r releaser) {
+			lose(r)
+			hotfix(r)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReleases(t, 1, []string{"--keep", "5", "--delete-foreign=false", "--local", "notes", "--prepare", c.prepare}, func(r releaser) {
+				p := r.Peers[0]
+				r.WriteFile("out/p0/current/notes", []byte("first"))
+				r.publish("C", "C", "--no-switch")
+				r.point("C", "--to", "nobody")
+				Until(func() bool { _, err := os.Stat(filepath.Join(p.Out, "releases/C.json")); return err == nil })
+				c.meanwhile(r)
+				r.point("C")
+				Until(func() bool { return r.keeper(p).shown() == "C" })
+				if len(r.keeper(p).holders(c.want)) == 0 {
+					r.Errorf("no file holds %q", c.want)
+				}
+			})
+		})
+	}
+}
