@@ -39,8 +39,10 @@ func (t *target) deleteRemade(v version, before map[string]outline, passed bool)
 	} else if t.reruns.in != v {
 		t.reruns = reruns{in: v, made: map[string]fileSum{}}
 	}
-	asides := asidesOf(t.versions.path(v))
-	if passed && asides == nil {
+	var asides []extras
+	if !passed { // it may delete both files, so it keeps to what its own runs have left
+		asides = asidesOf(t.versions.path(v))
+	} else if asides = asidesOfData(t.versions.path(v), v.data); asides == nil {
 		return
 	}
 	e, err := t.hook.extrasOf(v)
@@ -59,7 +61,10 @@ func (t *target) deleteRemade(v version, before map[string]outline, passed bool)
 }
 
 // asidesOf lists each folder of what has been set aside from a version.
-func asidesOf(path string) (all []extras) {
+func asidesOf(path string) []extras { return asidesOfData(path, "") }
+
+// asidesOfData adds those of each other version with this data, such as a waiting one that was pruned and has been made anew.
+func asidesOfData(path, data string) (all []extras) {
 	folder, err := state.FolderOf(nil, path)
 	if err != nil {
 		return nil
@@ -68,7 +73,8 @@ func asidesOf(path string) (all []extras) {
 	names, _ := folder.FS.ReadDir(parent)
 	for _, name := range names {
 		aside := filepath.Join(parent, name)
-		if at := strings.LastIndex(name, store.AsideInfix); at >= 0 && aside == state.Sibling(folder.Out, "", name[at:]) {
+		at := strings.LastIndex(name, store.AsideInfix)
+		if at >= 0 && (aside == state.Sibling(folder.Out, "", name[at:]) || data != "" && versionNamed(name[:at]).data == data) {
 			if e, err := listBelow(state.At(folder.FS, aside), []string{""}); err == nil {
 				all = append(all, e)
 			}

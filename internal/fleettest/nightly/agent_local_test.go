@@ -210,3 +210,24 @@ func TestTheLastCopyOfALocalFileOutlivesARollOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAHotfixDuringARollOutLeavesNoIndexSetAside(t *testing.T) {
+	for _, keep := range []string{"1", "5"} { // with 1, the hotfix prunes the waiting version
+		t.Run(keep, func(t *testing.T) {
+			runReleases(t, 1, []string{"--keep", keep, "--delete-foreign=false", "--local", "*.idx", "--prepare", `! grep -qx C "$1/db" || printf built > "$1/db.idx"`}, func(r releaser) {
+				p := r.Peers[0]
+				r.WriteFile("out/p0/current/db.idx", []byte("of A"))
+				r.publish("C", "C", "--no-switch")
+				r.point("C", "--to", "nobody")
+				Until(func() bool { _, err := os.Stat(filepath.Join(p.Out, "releases/C.json")); return err == nil })
+				r.publish("H", "H")
+				r.reach("H", p)
+				r.point("C")
+				Until(func() bool { return r.keeper(p).shown() == "C" })
+				if aside, _ := filepath.Glob(filepath.Join(p.Out, "versions/*.set-aside-*/*")); aside != nil {
+					r.Errorf("%v are set aside", aside)
+				}
+			})
+		})
+	}
+}
