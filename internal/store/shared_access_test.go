@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -131,4 +132,25 @@ func TestARuleCopiesAFileOnlyForTheSakeOfAUsersLink(t *testing.T) {
 			equal(t, "the versions' modes", v.file(0).Perm|v.file(1).Perm, 0o400)
 		})
 	}
+}
+
+func TestAnEditOfAnACLRuleBetweenTwoRollbacksInventsNoOverride(t *testing.T) {
+	t.Parallel()
+	rule := func(user int) string {
+		return fmt.Sprintf("** file-mode=640 file-acl=u:%d:r--,g::---", os.Geteuid()+user)
+	}
+	v := newLinkedVersions(t, "", 4)
+	v.rule(rule(1))
+	if got, _ := disk.OS.Access(v.inUse + "/same"); got.ACL == "" {
+		t.Skip("this disk has no access lists")
+	}
+	v.rule(rule(2))
+	v.use(2)
+	must(t, os.WriteFile(v.rulesPath(), []byte(rule(1)+"\n"), 0o600))
+	v.use(1)
+	text, err := os.ReadFile(v.rulesPath())
+	if must(t, err); string(text) != rule(1)+"\n" {
+		err = fmt.Errorf("the overrides are %q", text)
+	}
+	knownbug.Expect(t, "quick-rollbacks-invent-acls", err)
 }
