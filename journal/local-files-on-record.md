@@ -27,3 +27,10 @@ We could have carried only what changed in the third after it came into use. But
 We could also have made a new folder each time, which copies the dataset on a disk without clones. So the run is undone in place and made again, and only a version that a job holds gets a new folder.
 The record of the copies already names their version. One new note says what the run changed, so that a file which somebody wrote afterwards is set aside and not replaced.
 The cost is a second run of the command before that switch. Without `--local` nothing is mixed, so the command does not run again.
+
+**A copy that somebody has written.** A new run used to replace every carried file, on the guess that the command had written it. A user's edit during or before the run looks the same, and was lost.
+Now a file is replaced only if it has the bytes that were carried, or those of its new source. Any other is set aside, and goes once a run has made it again.
+The cost is room: an index that differs in each run stays set aside after a rejection or a hotfix. We did not delete what had changed during a passed run, since that may be a user's only copy.
+
+**When the originals are lost.** A version that is fetched again has its old name and none of its local files, which looked like the user's deletion.
+A generation in the record would have changed its format, and could not tell a lost version from a pruned one. Instead the copies leave the waiting version's record before anything is made anew, and so become its own files.
