@@ -30,15 +30,6 @@ func (j *Judge) Related(file int, f Fact) bool { return j.relate(file, f) != unr
 // Same reports whether a fact is about the version of a file that the job has.
 func (j *Judge) Same(file int, f Fact) bool { return j.relate(file, f) >= changed }
 
-// Stands reports whether the job has a file as it was when a fact was gained. Unlike Same, it holds though only a hash names the fact's bytes.
-func (j *Judge) Stands(file int, f Fact) bool {
-	if f.Why.Mirrored {
-		why := *f.Why
-		why.Mirrored, f.Why = false, &why
-	}
-	return j.Same(file, f)
-}
-
 func (j *Judge) relate(file int, f Fact) relation {
 	was, is := *f.File, j.job.Files.At(file)
 	had, want := was.Checksum, is.Checksum

@@ -517,7 +517,6 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 		"own reads under a seal, damage, and a hash under the direct rule": {31100114, -31100995, 31101243, 31101134, 31101303, 31101996},
 		"a lent file, and a wrong guess at all of it":                      {-31100415, -31100809, -31101745},
 		"a spot check, a kill and a later power cut":                       {-31100755},
-		"a spot check of a file that a neighbour took by its hash":         {31101389},
 		"a corrected hash, and then the direct rule":                       {-31101671},
 		"a guess of the direct rule over another job's bytes":              {32200194, 32301213},
 		"an error of the model about rotated names":                        {-31101531},

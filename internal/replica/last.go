@@ -55,7 +55,7 @@ func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool 
 	var sealedOver, finished []*dataset.File
 	for _, f := range all {
 		was := f.File
-		if !f.Why.Final || f.Why.Guessed || was.Name != is.Name || judge.Stands(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
+		if !f.Why.Final || f.Why.Guessed || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
 			continue
 		} else if finished = append(finished, was); judge.Replaced(file, f) {
 			sealedOver = append(sealedOver, was)

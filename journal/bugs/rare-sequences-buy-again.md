@@ -11,7 +11,7 @@
 | A copy is finished under a seal and then damaged. The next job has a hash and the direct rule. | A read under a seal counted only beside a proof. The new hash cast doubt on the seal's proof, and could not be tried on a damaged file. | The seal still shows which version the read was of. So the read is as good as one made without a seal: it is settled in doubt, and the hash judges the file. |
 | `--reuse` has a file, and an unfinished job has other bytes under its name. | The import held a guess at every piece, so it did not look for the file. | A file that has a guess is looked for in lent folders, as it already was in older copies. |
 | A spot check, a kill, a run, and a power cut. | The run found the chunk in the log that is never synced, and left it there. | The depot adds such chunks to the journal as it opens. |
-| A neighbour takes a file by its hash, and the next job has no hash. | The finished facts then name no version, and were taken for those of a replaced one. That dropped the peer's own spot checks. | `Judge.Stands` tells the two cases apart. |
+| A neighbour takes a file by its hash, and the next job has no hash. | The finished facts then name no version, and were taken for those of a replaced one. That dropped the peer's own spot checks. | **Open** (seed 31101389). f750cca8 told the two cases apart, and was undone: a peer then said done with old bytes in one run of ten of `TestBytesThatOnlyAStaleListLedToDoNotOutlastIt`. |
 | A stale hash is corrected under the crash rule. The next job has the direct rule and no hash. | The import tried one of the two hashes on the file, by the order of the facts. | It tries the latest. |
 | An unfinished sealed job, and then the direct rule under a seal that was made without the vault. | The second took over the first one's file, and wrote guesses from an older version over chunks that other peers had given. | Where facts name several versions, such a job copies what it guesses from an unfinished one. That needs room for the file once more. |
 
