@@ -45,3 +45,19 @@ The model is still weaker than e4c7020e's for the marked files, since the excuse
 | `agent-room-datasets.txtar` | It no longer seals a short file that the agent could see first. Every check is unchanged |
 | 6aa6a348 | It adds four sequences, and has a unit test catch one planted bug. The fleet test that caught it still runs |
 | c3b24ddc | Stricter, since six tests no longer skip. Fleet tests take a disk for 4 GiB at most, so they still need some 600 MiB free |
+
+## Changed tests since 370cc5ae
+
+Another second reader read each removed or changed line, and ran none of these tests.
+
+| Change | Verdict |
+|---|---|
+| `debris.sh` and `bystander.sh` (ba6ca89a) | As strict for `--prepare`, with the same checks, and `debris.sh` no longer waits for the agent to see the file. **Weaker for `--hook`,** whose two runs are gone. The cut file is now the marked `rerun-hook-meets-cut-files`, and `moved.sh --hook` shows that a file is kept. e4c7020e had neither script |
+| `leftovers_test.go`, `writing_linux_test.go` (ba6ca89a) | Rightly gone with the watch of `/proc`. The new table has ten rows for five, and checks the deletion itself. Its row "the same" requires the deletion that [can lose a file](bugs/twice-moved-file-is-deleted.md) |
+| `TestAnOpenFileCacheDoesNotPassForATimeZone` (2957f9b5) | **Weaker by one row.** "Alone, just replaced" went with the wait that it tested, so that old file passes again. A1 lists the case, and the row "all an hour older" marks the same vault at another age. Stricter about stalls: a sound tree must be prompt after ten minutes, where it was a day. e4c7020e had no such test |
+| `TestKillsDoNotTakeTheReadsOfAListPastTheCap` (c54c8971, 3da600d4) | As strict. The first night's row still sends no headers and demands exactly two reads. Its kill comes one second of fake time later, so it no longer falls in the instant after the request. The other two rows are new, and one is marked |
+| `purged_cache_test.go`, `flips_test.go`, `sim/afresh_test.go` (aad7464e) | **Weaker than at 370cc5ae,** since they went back with the fix that they tested, and the two bugs are marked and listed. Against e4c7020e, the first only gains lines and the second is unchanged |
+| `holds` in `goodbye_test.go` (e85b1046) | As strict for what its callers ask, which is whether a run is still expected. The test of the ghost would no longer see one that was taken as having left |
+| `granted_test.go` (2c621b13), `closing_test.go` (dad6f8f2) | Stricter. Each old row keeps its checks, though the second's now run with `--keep 3` |
+| `paid_once_test.go` (f8007476) | As strict. Only the new marked test is lenient |
+| `rumours_test.go`, `united_test.go`, `stale_etag_test.go`, `inherit_test.go` | As strict. Helpers gained arguments or a switch that the old callers leave unset, and one call lost an argument |

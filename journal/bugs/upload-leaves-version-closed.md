@@ -1,0 +1,13 @@
+# An upload that looks like a chmod leaves a version closed
+
+**Shows.** Under `--seal`, `cp -a` keeps a new file at 600 and a new folder at 700 until each is whole. If an idle agent asks for the modes then, it closes that entry in the version in use.
+If the next release comes before the agent asks again, that version stays closed. Other users' jobs that hold it cannot open the entry. The new version has the right modes.
+
+**Found by.** The author of [the last fix](upload-closes-held-version.md), which passes over only a file whose size has changed.
+
+**Cause.** A file of the sealed size, or a folder, looks just as it would after a `chmod`. The agent stops asking about a version once another is in use.
+It does go on asking if a sealed file was absent, so a folder that was caught half empty was opened again.
+
+**Open.** No fix was tried. To ignore such a mode would leave open what the vault has really closed, which is the worse mistake.
+
+**Test.** `TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed` marks it, for a file and for a folder.
