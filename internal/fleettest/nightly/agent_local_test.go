@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/agent"
 	. "mete/internal/fleettest"
+	"mete/internal/state"
 )
 
 // holders returns the files below the node's folders that have this text.
@@ -184,6 +185,12 @@ func TestTheLastCopyOfALocalFileOutlivesARollOut(t *testing.T) {
 		meanwhile     func(releaser)
 	}{
 		"it is edited during the run": {`! grep -qx C "$1/db" || [ -e "$1/../edited" ] || { printf edited > "$1/notes"; touch "$1/../edited"; }`, "edited", hotfix},
+		"it is edited in a version that the command has not passed": {"true", "edited", func(r releaser) {
+			r.WriteFile("out/p0/releases/C/notes", []byte("edited"))
+			version, err := filepath.EvalSymlinks(filepath.Join(r.Peers[0].Out, "releases/C"))
+			r.Must(err)
+			r.Must(os.Remove(filepath.Join(state.Dir(version), "note-passed"))) // as if --prepare had been added since
+		}},
 		"its original is lost, and that version comes back": {"true", "first", func(r releaser) {
 			lose(r)
 			Until(func() bool { _, err := os.Stat(filepath.Join(r.Peers[0].Out, "current/db")); return err == nil })
