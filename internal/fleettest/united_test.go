@@ -2,12 +2,16 @@ package fleettest
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
+	"mete/internal/state"
 	"mete/internal/testsize"
 )
 
@@ -122,6 +126,23 @@ func TestAMemberOfAUnitedFleetThatHasLeftExitsWhenItIsRunAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// e4c7020e wrote no such note, and a kill can lose the last of it.
+func TestAMemberOfAUnitedFleetExitsWhenItIsRunAgainWithoutItsNote(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		data, p := Chunks(60, "ref"), f.Peers[0]
+		serveTwoMirrors(f, data, data, 800_000_000)
+		getFromMirrors(f.Peers, data)
+		f.Peers.AwaitExit(0)
+		f.Must(os.Remove(state.United.In(state.Dir(p.Out))))
+		getFromMirrors(f.Peers[:1], data)
+		var broken error
+		if p.AwaitDone(); !Until(p.Exited) {
+			broken = errors.New("it stays for members that have left")
+		}
+		knownbug.Expect(f, "united-rerun-never-exits", broken)
+	})
 }
 
 func TestAMemberThatFinishedAUnitedJobStaysForOneThatNeverDid(t *testing.T) {
