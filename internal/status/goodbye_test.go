@@ -312,15 +312,17 @@ func TestANodeThatCannotSayGoodbyeCountsOnlyWhileItAnswers(t *testing.T) {
 func TestAReplacedRunStaysReplacedThoughAllItsSuccessorsHoldersMayLie(t *testing.T) {
 	inTown(t, 12, func(c *town) {
 		c.report.Job.MayLie = 4
-		crashed := c.followers(1, time.Second)[0]
-		crashed.Close()
-		next := c.host("f0", must(c.access("f0").Identity(c.roster, nil)))
-		c.introduce(next)
-		next.Leave()
-		next.Close()
+		for i, crashed := range c.followers(16, time.Second) { // it shows for most of them
+			crashed.Close()
+			name := fmt.Sprint("f", i)
+			next := c.host(name, must(c.access(name).Identity(c.roster, nil)))
+			c.introduce(next)
+			next.Leave()
+			next.Close()
+		}
 		var broken error
 		if c.watcher().Refresh(c.Context()).Nodes.Down > 0 {
-			broken = errors.New("status counts the run that was replaced as down")
+			broken = errors.New("status counts runs that were replaced as down")
 		}
 		knownbug.Expect(c, "replaced-run-returns-as-ghost", broken)
 	})

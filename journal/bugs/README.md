@@ -179,8 +179,8 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [kill-forgets-failed-hash](kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
 - [wrong-command-rejudges-seed](wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
 - [rot-and-first-hash-rebuy](rot-and-first-hash-rebuy.md): One damaged byte and a first hash cost the whole file
-- [rot-and-change-pay-twice](rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (see assumption A1)
-- [early-checksums-stick](early-checksums-stick.md): Checksums that came before their data failed every later try (see assumption A1)
+- [rot-and-change-pay-twice](rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (see assumption A1) (open)
+- [early-checksums-stick](early-checksums-stick.md): Checksums that came before their data failed every later try (see assumption A1) (open)
 - [early-leaver-holds-fleet](early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](emptied-version-reopens-folder.md): An emptied version came back with its private folders open
 - [encoded-answer-stalls](encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -192,7 +192,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [fallback-page-becomes-hidden-file](fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
 - [fallback-page-replaces-file](fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (see assumption A1)
 - [s3-page-ends-listing](s3-page-ends-listing.md): On S3, a maintenance page ended a listing early
-- [first-hash-blames-fleet](first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (see assumption A1)
+- [first-hash-blames-fleet](first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (see assumption A1) (open)
 - [flip-convicts-honest-peer](flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
 - [flipped-spot-check-convicts](flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [fresh-listing-falls-back-to-cache](fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (see assumption A1)
@@ -377,7 +377,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [silent-convict-left-behind](silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds
 - [rollback-leaver-holds-fleet](rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (a safe stop remains)
 - [purge-keeps-forgery](purge-keeps-forgery.md): To remove the liars no longer purged their forgery
-- [fast-clock-stalls-fleet](fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
+- [fast-clock-stalls-fleet](fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed
 - [checksum-liars-cost-many-shares](checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
 - [delays-and-liars-raise-bill](delays-and-liars-raise-bill.md): With liars and no seal, whoever controls the delays can set off a wave of reading (open)
 - [second-refill-delays-exit](second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late
@@ -393,7 +393,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [slow-hook-loses-its-version](slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it
 - [lost-receipt-rebuys-copy](lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again
 - [hook-removes-version-rebuys](hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end
-- [tree-absent-without-exchange](tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment (open)
+- [tree-absent-without-exchange](tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment
 - [move-keeps-half-index](move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
 - [vault-link-to-parent-hangs](vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end
 - [shared-rot-jams-tight-disk](shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (a safe stop remains)
@@ -607,7 +607,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [new-piece-size-rebuys-files](new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
 - [new-roster-rebuys-seal-pages](new-roster-rebuys-seal-pages.md): A new roster in mid-sync bought pages of the seal's table again
-- [new-roster-strands-last-followers](new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (a limit remains)
+- [new-roster-strands-last-followers](new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (a limit remains) (open)
 - [new-roster-undoes-rollback](new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
 - [new-times-fill-tight-disk](new-times-fill-tight-disk.md): A rerun after a late seal found the disk full, though no byte had changed
@@ -651,7 +651,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [pointed-current-blocks-releases](pointed-current-blocks-releases.md): A `current` that led to the operator's own folder blocked every later release
 - [power-cuts-pass-read-ceiling](power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
 - [private-pieces-outwait-fleet](private-pieces-outwait-fleet.md): Two peers each waited for pieces that the other kept private
-- [purged-cache-still-fails-fleet](purged-cache-still-fails-fleet.md): A fleet that failed a right hash through a stale cache fails again after the purge (open) (open, at least in part)
+- [purged-cache-still-fails-fleet](purged-cache-still-fails-fleet.md): A fleet that failed a right hash through a stale cache fails again after the purge (open) (open, at least in part) (open)
 - [quiet-nights-delay-new-marker](quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
 - [readers-redirects-split-fleet](readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
 - [rebooted-host-is-not-relaunched](rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
@@ -756,7 +756,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stage-mangles-latin1-paths](stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
 - [stage-runs-out-of-tries](stage-runs-out-of-tries.md): `stage` runs out of tries during a long upload
 - [stage-unsets-connection-string](stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
-- [stale-peer-fails-crash-fleet](stale-peer-fails-crash-fleet.md): Under the crash rule, one member behind a stale cache fails the whole fleet (open) (open, at least in part)
+- [stale-peer-fails-crash-fleet](stale-peer-fails-crash-fleet.md): Under the crash rule, one member behind a stale cache fails the whole fleet (open) (open, at least in part) (open)
 - [standby-leaves-top-folder-open](standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
 - [standby-reopens-closed-copy](standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
 - [starting-child-keeps-lock](starting-child-keeps-lock.md): A child that was being started kept an output's lock
@@ -826,7 +826,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [wrong-out-deletes-folder](wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy
 
 **Found in a45b5564**
-- [datasets-share-room-and-jam](datasets-share-room-and-jam.md): Two datasets each took half of the free disk, and neither finished
+- [datasets-share-room-and-jam](datasets-share-room-and-jam.md): Two datasets each took half of the free disk, and neither finished (open)
 - [pruning-deletes-running-jobs-data](pruning-deletes-running-jobs-data.md): An agent deleted the version that a running job was using
 - [rollback-waits-ten-minutes](rollback-waits-ten-minutes.md): Agents stayed on a bad release for ten minutes after the good seal was put back
 - [stopped-publish-test-races](stopped-publish-test-races.md): The test of a killed publish failed now and then
@@ -834,7 +834,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 
 **Found in e4c7020e, and in the fixes since**
 - [added-prepare-skips-waiting-release](added-prepare-skips-waiting-release.md): A --prepare that was added while a release waited was skipped
-- [aged-file-cache-is-refused](aged-file-cache-is-refused.md): A sound tree is refused behind a cache that ignores queries (open)
+- [aged-file-cache-is-refused](aged-file-cache-is-refused.md): A sound tree is refused behind a cache that ignores queries
 - [aged-pointer-is-believed](aged-pointer-is-believed.md): A pointer that a cache had kept for ten minutes was believed
 - [agent-replaces-files-in-releases](agent-replaces-files-in-releases.md): An agent replaced the user's files in releases/
 - [all-stale-files-pass-index](all-stale-files-pass-index.md): If a cache had every file of the last version, `get` said done with those
@@ -875,7 +875,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [fix-after-rollback-rebuys-file](fix-after-rollback-rebuys-file.md): After a rollback, the mended release cost the whole of a large file
 - [follower-clock-blinds-status](follower-clock-blinds-status.md): One follower's time blinded status
 - [full-disk-rejects-releases](full-disk-rejects-releases.md): A --prepare that ran out of room rejected a sound release
-- [full-follower-awaits-gone-members](full-follower-awaits-gone-members.md): A follower with every piece waits for members that have left (open)
+- [full-follower-awaits-gone-members](full-follower-awaits-gone-members.md): A follower with every piece waits for members that have left
 - [full-repository-cannot-forget](full-repository-cannot-forget.md): `--forget` could not free a full disk
 - [full-xfs-cannot-forget](full-xfs-cannot-forget.md): `--forget` and rollbacks failed on a full XFS disk
 - [fuse-view-holds-nothing](fuse-view-holds-nothing.md): A hold through a FUSE view held nothing
@@ -894,7 +894,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [huge-file-fails-on-minio](huge-file-fails-on-minio.md): A file of 151 GB could not be published to MinIO over HTTPS
 - [hung-prepare-blocks-the-fix](hung-prepare-blocks-the-fix.md): A hung --prepare held up every later release
 - [hung-vault-passes-for-current](hung-vault-passes-for-current.md): Agents behind a hung mount passed for current
-- [idle-agent-misses-closed-file](idle-agent-misses-closed-file.md): Under `--seal`, an idle agent does not learn that a file has been closed at the vault (open)
+- [idle-agent-misses-closed-file](idle-agent-misses-closed-file.md): Under `--seal`, an idle agent does not learn that a file has been closed at the vault
 - [idle-check-buys-pointer](idle-check-buys-pointer.md): An idle agent pays a chunk for each check of an unchanged pointer
 - [idle-dataset-keeps-its-room](idle-dataset-keeps-its-room.md): A dataset whose vault was away at the start gave up no version
 - [kept-versions-fill-memory](kept-versions-fill-memory.md): An agent's memory grew with each version that it kept
@@ -1014,7 +1014,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [slurm-relative-out-misses-home](slurm-relative-out-misses-home.md): Under Slurm, a relative `--out` started in the job's folder
 - [sparse-file-jams-second-dataset](sparse-file-jams-second-dataset.md): An agent with two datasets called an empty disk full
 - [sparse-local-file-blocks-releases](sparse-local-file-blocks-releases.md): A sparse local file filled the disk, and blocked every release
-- [stale-etag-defeats-cache-bypass](stale-etag-defeats-cache-bypass.md): With `--checksums`, a stale cache's ETag fails the sync (open)
+- [stale-etag-defeats-cache-bypass](stale-etag-defeats-cache-bypass.md): With `--checksums`, a stale cache's ETag fails the sync
 - [stale-password-closes-sound-copy](stale-password-closes-sound-copy.md): Under `--seal`, a refused password closed every file of a sound copy
 - [starred-exclude-keeps-subfolders](starred-exclude-keeps-subfolders.md): The manual did not say that `--exclude 'private/*'` keeps that folder's subfolders
 - [stopped-fleet-loses-goodbyes](stopped-fleet-loses-goodbyes.md): A fleet that was stopped together lost its goodbyes
@@ -1050,7 +1050,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [busy-join-delays-list](busy-join-delays-list.md): With no roster, a first night's jobs begin late
 - [busy-join-never-asked-again](busy-join-never-asked-again.md): A busy node was never asked for the list again
 - [capped-get-blames-the-vault](capped-get-blames-the-vault.md): A get whose cap is below the list says that the dataset has changed
-- [capped-get-rereads-checksums](capped-get-rereads-checksums.md): A get with no job yet reads its checksums past the cap (open)
+- [capped-get-rereads-checksums](capped-get-rereads-checksums.md): A get with no job yet reads its checksums past the cap
 - [checksums-list-is-uncounted](checksums-list-is-uncounted.md): A list of checksums in the vault is outside the count of reads
 - [crew-counts-on-members-that-do-not-read](crew-counts-on-members-that-do-not-read.md): A crew counts on members that do not read
 - [dead-join-idles-fleet](dead-join-idles-fleet.md): While the addresses of --join are dead, agents idle before each release
@@ -1059,7 +1059,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [gateway-hides-pointer-move](gateway-hides-pointer-move.md): Behind an S3 gateway, a move of the pointer could be missed for good
 - [idle-fleet-forgets-whom-to-tell](idle-fleet-forgets-whom-to-tell.md): A fleet with no roster passes news only through the nodes of `--join`, after an idle hour
 - [join-node-without-dataset-delays-list](join-node-without-dataset-delays-list.md): A node of --join that syncs another dataset delays each release
-- [killed-list-read-is-uncounted](killed-list-read-is-uncounted.md): A kill leaves the read of a list uncounted (open)
+- [killed-list-read-is-uncounted](killed-list-read-is-uncounted.md): A kill leaves the read of a list uncounted
 - [large-sync-holds-small-datasets](large-sync-holds-small-datasets.md): One large sync holds up small datasets
 - [list-with-junk-is-accepted](list-with-junk-is-accepted.md): A list with junk after it is accepted from a peer
 - [many-files-pass-memory](many-files-pass-memory.md): Many files take more than 256 MiB (open)
@@ -1076,3 +1076,62 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stalled-buyer-idles-fleet](stalled-buyer-idles-fleet.md): One slow buyer of the list keeps the fleet from beginning
 - [stopped-receiver-never-gets-list](stopped-receiver-never-gets-list.md): A node that is stopped while a peer sends it the list keeps none of it
 - [unseated-paused-get-is-stranded](unseated-paused-get-is-stranded.md): On a small change, a paused `get` with no slot is left behind
+
+**Found in 6aa6a348, and in the mends that followed it**
+- [agent-stops-before-roll-out](agent-stops-before-roll-out.md): An agent that had taken the current release never went on to that of the roll-out
+- [copied-rename-opens-closed-file](copied-rename-opens-closed-file.md): A rename opened a closed file, unless the versions shared it by a hard link
+- [cut-publish-fixes-folder-mode](cut-publish-fixes-folder-mode.md): A new folder kept an override's mode for good, if its sync had been killed just before the move
+- [damaged-document-is-kept](damaged-document-is-kept.md): One damaged download of a pointer or a list failed every later run
+- [deleted-version-shortens-changed-list](deleted-version-shortens-changed-list.md): After the version in use was deleted, `$METE_CHANGED` still listed only the difference from it
+- [early-list-poisons-cache-bypass](early-list-poisons-cache-bypass.md): One get in mid-upload put the old files under the query that bypasses the cache (open)
+- [failed-file-rebuys-sound-ones](failed-file-rebuys-sound-ones.md): Once one file had failed its checksum, the next run bought the sound files again
+- [flipped-pointer-is-believed](flipped-pointer-is-believed.md): One flipped bit in the pointer filed a release under another's name
+- [frozen-list-receiver-holds-get](frozen-list-receiver-holds-get.md): A follower that froze while it was sent the list of files kept a finished get from exiting
+- [full-disk-deletes-moved-file](full-disk-deletes-moved-file.md): A full disk deleted a file that a command had moved into the version
+- [gateway-hides-new-seal](gateway-hides-new-seal.md): Behind an S3 gateway, a new seal went unread
+- [gets-leave-waiting-borrowers](gets-leave-waiting-borrowers.md): Finished `get`s left while borrowers still waited for a slot
+- [group-publisher-shuts-out-owner](group-publisher-shuts-out-owner.md): A member of a repository's group shut its owner out
+- [handshakes-choke-thin-follower](handshakes-choke-thin-follower.md): A follower on a very thin link fills it with calls that it then abandons
+- [hang-up-starts-leavers-clock](hang-up-starts-leavers-clock.md): A `get` left up to five seconds too early, after a partner had hung up on it
+- [hung-disk-holds-other-datasets](hung-disk-holds-other-datasets.md): A disk that hung held up the datasets on a sound one
+- [inner-disk-hides-edit](inner-disk-hides-edit.md): A power cut on a disk inside the source hid an edit
+- [kill-loses-received-list](kill-loses-received-list.md): A kill lost what had been received of a list of files
+- [last-pieces-take-minutes](last-pieces-take-minutes.md): With no roster, the members read the last pieces one after another
+- [late-get-fails-on-cache](late-get-fails-on-cache.md): Behind a stale cache, finished gets left a late member (open)
+- [late-prepare-overwrites-edited-file](late-prepare-overwrites-edited-file.md): A local file that was edited in a waiting release was overwritten when `--prepare` was added
+- [lender-remembers-passing-error](lender-remembers-passing-error.md): After one passing error, an agent denied that it had a kept release
+- [local-time-index-stalls-get](local-time-index-stalls-get.md): A sound nginx that lists in local time made each look sleep for minutes
+- [lost-witnesses-hide-crash](lost-witnesses-hide-crash.md): `mete status` forgot a crashed node once those that knew it had crashed too
+- [mode-questions-keep-past-jobs](mode-questions-keep-past-jobs.md): Under `--seal`, an agent kept its past jobs in memory
+- [moved-file-keeps-old-grants](moved-file-keeps-old-grants.md): A renamed file kept what the overrides gave its old name
+- [narrow-version-hides-whole-one](narrow-version-hides-whole-one.md): An agent lent only from the newest of its versions of a release
+- [one-absent-member-strands-mirrors](one-absent-member-strands-mirrors.md): Among liars, the readers of two mirrors never join up while one member is down (open)
+- [open-file-cache-passes-for-zone](open-file-cache-passes-for-zone.md): Behind nginx's open_file_cache, an old file passed for one in another time zone
+- [pinned-agent-misses-closed-file](pinned-agent-misses-closed-file.md): A pinned agent never closed a file that the vault had closed
+- [prepare-deletes-bystanders-file](prepare-deletes-bystanders-file.md): A full disk in --prepare deleted a file that the command had not made
+- [quick-rollbacks-invent-acls](quick-rollbacks-invent-acls.md): Two quick rollbacks, with an edit of an ACL rule between them, shut out the rule's user (open)
+- [quick-switches-invent-overrides](quick-switches-invent-overrides.md): A release just after a rollback made a later rollback write overrides that nobody had asked for
+- [rare-sequences-buy-again](rare-sequences-buy-again.md): Six rare sequences of runs bought chunks again (open)
+- [recipes-shut-out-owner](recipes-shut-out-owner.md): The recipes for a backup and a lost pointer shut out a repository's owner
+- [refetch-deletes-last-local-copy](refetch-deletes-last-local-copy.md): A switch deleted the last copies of local files, after the version in use was lost
+- [removed-member-panics-followers](removed-member-panics-followers.md): After a member was removed, followers panicked as they left
+- [replaced-run-returns-as-ghost](replaced-run-returns-as-ghost.md): A crashed node that had been replaced came back as down when its successor left (open)
+- [rerun-hook-drops-local-file](rerun-hook-drops-local-file.md): A hook ran again without the --local file that it had updated
+- [rerun-hook-meets-cut-files](rerun-hook-meets-cut-files.md): A hook ran again on the cut files of its failed run (open)
+- [rerun-overwrites-hand-edit](rerun-overwrites-hand-edit.md): A second run of `--prepare` overwrote a local file that was edited during the first
+- [reruns-pile-up-indexes](reruns-pile-up-indexes.md): Each hotfix during a roll-out left the waiting release's indexes on the disk
+- [rounded-size-passes-old-file](rounded-size-passes-old-file.md): An old file of 20K passed although nginx's index said 3M
+- [rule-in-mid-sync-copies-all](rule-in-mid-sync-copies-all.md): A line of the overrides that was written during a sync had every shared file copied
+- [second-night-rereads-list](second-night-rereads-list.md): From the second night on, kills made a capped get read its list without bound (open)
+- [small-files-jam-xfs](small-files-jam-xfs.md): Two `get`s of small files both failed on XFS, with room for 1.8 copies
+- [thin-link-crawls](thin-link-crawls.md): A peer on a very thin link took ten times what the link allows
+- [thinnest-links-starve-follower](thinnest-links-starve-follower.md): A follower on the thinnest links crawls, or gains nothing (open)
+- [twice-moved-file-is-deleted](twice-moved-file-is-deleted.md): A file that two failed runs of --prepare both move in is deleted (open)
+- [two-stale-members-fail-reruns](two-stale-members-fail-reruns.md): After a failed checksum, two members that were still stale failed five sound ones
+- [two-zone-index-is-refused](two-zone-index-is-refused.md): A sound nginx tree was refused if only some folders were listed in local time
+- [unheard-goodbye-counts-as-down](unheard-goodbye-counts-as-down.md): A follower that exited while all members were down counted as down
+- [united-rerun-never-exits](united-rerun-never-exits.md): A finished get that was run again never exited, if its fleet had joined mirrors (open)
+- [unseen-power-cut-hides-edit](unseen-power-cut-hides-edit.md): A power cut that leaves no sign can hide an edit
+- [upload-closes-held-version](upload-closes-held-version.md): An upload with cp -a closed the file of that name in the version in use
+- [upload-leaves-version-closed](upload-leaves-version-closed.md): An upload that looks like a chmod leaves a version closed (open)
+- [waiting-release-takes-others-index](waiting-release-takes-others-index.md): A release that had waited came into use with the indexes of another release
