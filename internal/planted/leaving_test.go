@@ -20,7 +20,7 @@ var inLeaving = []mutant{
 		"sim.TestASmallFleetIsGoneInTwoRoundTrips", "is left behind"},
 	{"a word taken from any address", leaveCalls, "p.progress = claimed", "p.progress, p.releases = finished, m.Release",
 		"protocol.TestOnlyAnAnswerFromTheRosterAddressCounts", "a clone"},
-	{"a clone's original taken for absent", leaveCalls, "if p.down, p.elsewhere = 0, false; m.Finished", "if m.Finished",
+	{"a clone's original taken for absent", leaveCalls, "if p.down = 0; m.Finished", "if m.Finished",
 		"protocol.TestOnlyAnAnswerFromTheRosterAddressCounts", "a clone"},
 	{"a word that outlives a poll", leaveCalls, "!m.Parting && e.Link != p.oldVisit", "false",
 		"protocol.TestANewRequestTakesAWordBack", "has asked for pieces since"},
