@@ -14,7 +14,7 @@ import (
 )
 
 // compareRuns sets one run's file aside, lets a later run make its namesake, and reports which of the two stay.
-func compareRuns(t *testing.T, earlier, later string, passed bool) (stay [2]bool) {
+func compareRuns(t *testing.T, earlier, later string, passed, carried bool) (stay [2]bool) {
 	out := filepath.Join(t.TempDir(), "v")
 	paths := [2]string{out + store.AsideInfix + "2/d/f", out + "/d/f"}
 	for i, text := range []string{earlier, later} {
@@ -30,7 +30,13 @@ func compareRuns(t *testing.T, earlier, later string, passed bool) (stay [2]bool
 	if err != nil {
 		t.Fatal(err)
 	}
-	e.deleteRemade(asidesOf(out), passed, map[string]fileSum{})
+	before := map[string]outline{}
+	for name := range e.entries {
+		if carried {
+			before[name] = outline{}
+		}
+	}
+	e.deleteRemade(asidesOf(out), before, passed, map[string]fileSum{})
 	return [2]bool{!gone(out + store.AsideInfix + "2"), !gone(out + "/d")}
 }
 
@@ -53,16 +59,19 @@ func TestALeftoverGoesOnlyOnceItHasBeenMadeAgain(t *testing.T) {
 		"the same, and passed": {"whole", "whole", true, [2]bool{false, true}},
 		"shorter, and passed":  {long + "more", long, true, [2]bool{true, true}},
 	} {
-		if stay := compareRuns(t, c.earlier, c.later, c.passed); stay != c.stay {
+		if stay := compareRuns(t, c.earlier, c.later, c.passed, false); stay != c.stay {
 			t.Errorf("%s: of the earlier and the later file, these stay: %v", name, stay)
 		}
+	}
+	if stay := compareRuns(t, long+"an edit", long, false, true); !stay[0] {
+		t.Error("a carried file has gone, though the later run was cut before its end")
 	}
 }
 
 func TestOutputThatDiffersInEachRunGivesBackItsRoom(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if compareRuns(t, "built at 10:00, cut", "built at 10:01, whole", true)[0] {
+	if compareRuns(t, "built at 10:00, cut", "built at 10:01, whole", true, false)[0] {
 		broken = errors.New("the cut file stays aside, and keeps its room")
 	}
 	knownbug.Expect(t, "unrepeated-output-holds-room", broken)

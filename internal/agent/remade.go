@@ -52,7 +52,7 @@ func (t *target) deleteRemade(v version, before map[string]outline, passed bool)
 	maps.DeleteFunc(e.entries, func(name string, info disk.Info) bool { was, old := before[name]; return old && was == outlineOf(info) })
 	if !passed && t.policy.DeleteForeign {
 		e.remove(func(string) bool { return true })
-	} else if freed := e.deleteRemade(asides, passed, t.reruns.made); freed > 0 {
+	} else if freed := e.deleteRemade(asides, before, passed, t.reruns.made); freed > 0 {
 		t.Log.Info("deleted files that were set aside, since --prepare has made them again", "version", v, "files", freed)
 		if t.reruns.count++; t.reruns.count <= mostReruns {
 			t.Room.gaveUp(t.agent, "")
@@ -86,7 +86,7 @@ func asidesOfData(path, data string) (all []extras) {
 // deleteRemade compares the entries that a run has made with their namesakes that were set aside, and returns how many of the latter it has deleted.
 // Of two that begin alike, the shorter goes. If the run has failed and has only repeated the earlier one, both go, since the next run needs their room and makes them too.
 // It adds such a file to made, and so knows it when a third run makes it.
-func (e extras) deleteRemade(asides []extras, passed bool, made map[string]fileSum) (freed int) {
+func (e extras) deleteRemade(asides []extras, before map[string]outline, passed bool, made map[string]fileSum) (freed int) {
 	repeated := map[string]bool{}
 	for name, sum := range made {
 		if _, exists := e.entries[name]; exists {
@@ -103,7 +103,8 @@ func (e extras) deleteRemade(asides []extras, passed bool, made map[string]fileS
 				continue
 			}
 			if !passed && is.Size <= was.Size {
-				repeated[name], remade[kept] = true, is.Size >= min(was.Size, leastRemade)
+				_, carried := before[name] // so the end of the earlier one may have a user's edit
+				repeated[name], remade[kept] = true, is.Size == was.Size || !carried && is.Size >= leastRemade
 				if is.Size == was.Size {
 					if sum, ok := e.sumOf(name); ok {
 						made[name] = sum

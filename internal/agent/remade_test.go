@@ -11,7 +11,7 @@ import (
 func TestAFileThatTwoFailedRunsHaveMovedInIsKept(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if compareRuns(t, "results", "results", false) == [2]bool{} {
+	if compareRuns(t, "results", "results", false, false) == [2]bool{} {
 		broken = errors.New("both copies are deleted")
 	}
 	knownbug.Expect(t, "twice-moved-file-is-deleted", broken)
