@@ -533,22 +533,25 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 	}
 }
 
-// A pack is damaged, and jobs follow with a seal, with hashes and with neither. The seed does not fix who reads what, and two plays in three show it.
-func TestAPackThatWasMendedUnderASealAndSavedUnderHashesIsNotBoughtAgain(t *testing.T) {
+// In 32401256 a pack is damaged, and jobs follow with a seal, with hashes and with neither. In 31101389 a neighbour takes a file by its hash,
+// and the next job has none. A seed does not fix who reads what, so only most of its plays show the bug.
+func TestRareSequencesThatStillBuyAChunkAgain(t *testing.T) {
 	t.Parallel()
-	var broken error
-	for play := 0; play < 40 && broken == nil; play++ {
-		t.Run(fmt.Sprint(play), func(t *testing.T) { // which waits for the parallel test in it
-			t.Run("fleet", func(t *testing.T) {
-				Run(t, 2, func(f *Fleet) {
-					s := newSequence(f, 32401256)
-					s.lenient = true
-					if s.play(); len(s.again) > 0 {
-						broken = fmt.Errorf("these were bought again: %v", s.again)
-					}
+	for _, seed := range []int{32401256, 31101389} {
+		var broken error
+		for play := 0; play < 40 && broken == nil; play++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { // which waits for the parallel test in it
+				t.Run("fleet", func(t *testing.T) {
+					Run(t, 2+seed%2, func(f *Fleet) {
+						s := newSequence(f, seed)
+						s.lenient = true
+						if s.play(); len(s.again) > 0 {
+							broken = fmt.Errorf("seed %d bought these again: %v", seed, s.again)
+						}
+					})
 				})
 			})
-		})
+		}
+		knownbug.Expect(t, "rare-sequences-buy-again", broken)
 	}
-	knownbug.Expect(t, "rare-sequences-buy-again", broken)
 }

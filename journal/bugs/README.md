@@ -1089,6 +1089,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [frozen-list-receiver-holds-get](frozen-list-receiver-holds-get.md): A follower that froze while it was sent the list of files kept a finished get from exiting
 - [full-disk-deletes-moved-file](full-disk-deletes-moved-file.md): A full disk deleted a file that a command had moved into the version
 - [gateway-hides-new-seal](gateway-hides-new-seal.md): Behind an S3 gateway, a new seal went unread
+- [gets-leave-list-receiver](gets-leave-list-receiver.md): Finished `get`s exited while they were sending the list of files
 - [gets-leave-waiting-borrowers](gets-leave-waiting-borrowers.md): Finished `get`s left while borrowers still waited for a slot
 - [group-publisher-shuts-out-owner](group-publisher-shuts-out-owner.md): A member of a repository's group shut its owner out
 - [handshakes-choke-thin-follower](handshakes-choke-thin-follower.md): A follower on a very thin link fills it with calls that it then abandons

@@ -32,5 +32,5 @@ The model also counted a chunk as durable if a power cut had taken it just after
 | 2,000 from 32300000 | 32301213, which was the sixth cause again. 32300345 and 32301351, with more kinds of change, each bought one chunk and then passed 28 times. The first fits that error of the model. The second is **not traced**. |
 | 2,000 from 32400000 | 32401256, which repeats in two runs of three and is **not traced**. A packed file is damaged, and jobs with a seal, a hash and neither follow. The last buys the pack's two files of one chunk again. |
 
-**Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`. Seed 32401256 has a marked test.
+**Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`. Seeds 32401256 and 31101389 have a marked test.
 A second reader found both changes of the model sound.
