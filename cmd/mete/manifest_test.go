@@ -128,17 +128,17 @@ func TestAnAgentTakesANewSealOnlyOnceItsUploadIsWhole(t *testing.T) {
 	s.sealOffline("data")
 	agent := s.startAgent(bySeal...)
 	agent.await(t, `"switched"`, 1)
-	for _, name := range []string{"a", "b"} {
-		replaceFile(t, filepath.Join(s.dir, "next"), name, []byte("second"))
+	for name, text := range map[string]string{"a": "second", "b": "latest"} { // were they equal, the agent could take b from a
+		replaceFile(t, filepath.Join(s.dir, "next"), name, []byte(text))
 	}
 	s.publish("a", []byte("second"))
 	s.sealOffline("next")
 	agent.await(t, "does not serve what the seal names", 1)
 	s.mustHold("current/a", []byte("one"))
-	s.publish("b", []byte("second"))
+	s.publish("b", []byte("latest"))
 	agent.await(t, `"event":"switched"`, 2)
 	s.mustHold("current/a", []byte("second"))
-	s.mustHold("current/b", []byte("second"))
+	s.mustHold("current/b", []byte("latest"))
 }
 
 func TestManifestsAtAnotherOriginGetNoCredentials(t *testing.T) {

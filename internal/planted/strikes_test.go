@@ -38,7 +38,7 @@ var inStrikes = []mutant{
 	{"lowered quorums that a later job inherits", "facts/judge.go", " && (declared.ExactReads || !why.ExactReads)", "",
 		inherited, "exact_reads,_then_not"},
 	{"a read without --exact-reads that votes in a job with it", "facts/judge.go", "(why.ExactReads || !j.job.Declaration.ExactReads || !Signs(j.job))", "true",
-		"fleettest.TestReadsFromBeforeExactReadsCastNoVote", "without an exact copy"},
+		"facts.TestWhatEachKindOfEvidenceIsWorth", "a read from before --exact-reads"},
 	{"evidence that leaves out --exact-reads", "depot/witness.go", "why.ExactReads = j.Declaration.ExactReads", "",
 		inherited, "exact_reads,_then_not"},
 }
