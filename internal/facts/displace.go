@@ -113,7 +113,7 @@ func (j *Judge) displace(file int, facts []Fact, extents []int64, read ReadFunc,
 			belied[n] = true
 		}
 		// A restated read counts only beside a proof of its bytes, and it is the proof that a retraction must take back.
-		if !slices.ContainsFunc(others, func(n int) bool { return !isRestated(facts[n]) }) {
+		if !slices.ContainsFunc(others, func(n int) bool { return !IsRestated(facts[n]) }) {
 			continue
 		}
 		retractions = appendRetraction(retractions, Retraction{Why: Displaced, At: at, File: is, Off: whole.Off, Len: whole.Len})

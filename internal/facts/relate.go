@@ -181,7 +181,8 @@ func Restated(j *job.Job, file int, read Fact) Fact {
 	return read
 }
 
-func isRestated(f Fact) bool { return f.Why.Kind == Read && f.Why.Unpinned && f.Why.Guessed }
+// IsRestated reports whether a fact comes from Restated. Nothing then ties its checksum to its version, as the list may have been stale.
+func IsRestated(f Fact) bool { return f.Why.Kind == Read && f.Why.Unpinned && f.Why.Guessed }
 
 // Overruled reports whether a fact is only one read or one peer's word, where a job has finished with other bytes. others are facts that do not name its bytes.
 func (j *Judge) Overruled(file int, f Fact, others []Fact) bool {

@@ -308,7 +308,7 @@ func (b *fileImport) untriedSum() (summed facts.Fact) {
 	)
 	for _, f := range b.facts {
 		covered.Add(f.Off, f.End())
-		if sum := f.File.Checksum; f.Why.At >= latest && b.known.judge.Same(b.file, f) && sum.Known() && !sum.Presumed() &&
+		if sum := f.File.Checksum; f.Why.At >= latest && !facts.IsRestated(f) && b.known.judge.Same(b.file, f) && sum.Known() && !sum.Presumed() &&
 			(!f.Why.Final || f.Why.Forgeable && sum.Trusted() && facts.Signs(b.job)) {
 			summed, latest = facts.Fact{File: f.File, Why: b.evidence(facts.Summed)}, f.Why.At
 			summed.Why.Origin, summed.Why.Mirrored = f.Why.Origin, f.Why.Mirrored

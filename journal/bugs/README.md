@@ -1137,3 +1137,4 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [upload-leaves-version-closed](upload-leaves-version-closed.md): An upload that looks like a chmod leaves a version closed (open)
 - [waiting-release-takes-others-index](waiting-release-takes-others-index.md): A release that had waited came into use with the indexes of another release
 - [equal-files-hurry-seal-test](equal-files-hurry-seal-test.md): A test of a half-uploaded seal failed on a busy machine
+- [restated-read-outlasts-stale-list](restated-read-outlasts-stale-list.md): A node said done with another file's bytes, after two unfinished jobs

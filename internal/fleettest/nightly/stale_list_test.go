@@ -3,11 +3,13 @@ package nightly
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	. "mete/internal/fleettest"
 )
@@ -69,6 +71,41 @@ func TestBytesThatOnlyAStaleListLedToDoNotOutlastIt(t *testing.T) {
 					sync(list(prefix))
 					sync(declared)
 					f.Peers.AwaitDone()
+				})
+			})
+		}
+	}
+}
+
+// A file is read, and a stale list then gives its hash to another. The vault withholds the end of z, so neither job finishes.
+func TestOwnReadsOfAnotherFileDoNotOutlastAStaleList(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"crash", "byzantine"} {
+		for _, chunks := range []int{1, 200} {
+			t.Run(fmt.Sprint(faults, ", ", chunks, " chunks"), func(t *testing.T) {
+				Run(t, 1, func(f *Fleet) {
+					old, z, p := Chunks(chunks, "old"), Chunks(150, "z"), f.Peers[0]
+					f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+						if strings.HasSuffix(r.URL.Path, "/z") && strings.HasSuffix(r.Header.Get("Range"), fmt.Sprint("-", len(z)-1)) {
+							w.WriteHeader(http.StatusServiceUnavailable)
+						} else {
+							vault.ServeHTTP(w, r)
+						}
+					})
+					begin := func(name string) {
+						p.Get("--faults", faults, "--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, "%x  %s\n%x  z\n", sha256.Sum256(old), name, sha256.Sum256(z))))
+						time.Sleep(20 * time.Second)
+						p.Stop()
+					}
+					f.Vault.Put("a", old)
+					f.Vault.Put("z", z)
+					begin("a")
+					f.Must(os.Remove(filepath.Join(f.Dir, DataName, "a")))
+					f.Vault.Put("b", Chunks(chunks, "new"))
+					begin("b")
+					f.Vault.Intercept(nil)
+					p.Get("--faults", faults)
+					p.AwaitDone()
 				})
 			})
 		}
