@@ -22,6 +22,9 @@ Two things had to change with it. An entry's age shrinks by up to a second at ea
 
 ## What it cost
 
-- **Calls.** Three for each change of a node's roll, at most once in 2.5 s. An idle heir makes three in ten minutes. A roster's follower makes three more as it exits.
+- **Calls.** Three for each change of a node's roll, at most once in 30 s. An idle heir makes three in ten minutes. A roster's follower makes three more as it exits.
 - **Time.** If the members refuse and other followers hang, a follower's exit takes up to 3 s longer.
 - **Protocol.** The first line of `mete-goodbye` may be empty, and a follower may send a roll.
+
+**How long changes gather.** At first a roll was offered about five seconds after it changed. When 200 nodes were replaced in turn, their rolls then grew to 6,300 to 8,700 entries, and a test allows 8,000.
+With 15 s they had 6,600 to 7,100, with 30 s 4,800 to 6,600, and with a minute 4,400 to 6,100, in five runs each. A minute was chosen. So a new entry now has only its first holders for up to that long.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// spreadAfter lets changes gather, so that a fleet which starts all at once makes few calls.
-	spreadAfter = 5 * time.Second
+	// spreadAfter lets changes gather, so that a fleet which starts all at once makes few calls, and one that is being replaced makes few copies.
+	spreadAfter = time.Minute
 	// An unchanged roll is offered again at these gaps. Heirs are few and have all the entries, so they replace a lost heir sooner.
 	spreadEvery, heirSpreadsEvery = 2 * time.Hour, 10 * time.Minute
 )
