@@ -52,3 +52,18 @@ func TestABilledChunkCountsOnceAllItsPiecesHaveCome(t *testing.T) {
 		}
 	}
 }
+
+func TestABilledChunkEndsWhereTheFilesDoesThoughAPartBeginsWithinIt(t *testing.T) {
+	t.Parallel()
+	l, err := NewLayoutOfParts([]File{{Name: "a", Size: 100}}, 10, 25, 99, func(int) PackClass { return Alone })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for e := range l.Extents(1) { // bytes 25 to 50 of the file
+		for at, want := range map[int]int{0: 5, 4: 5, 5: 15, 14: 15, 15: 25} {
+			if end := l.BilledEnd(e, at); end != want {
+				t.Errorf("the billed chunk of byte %d of the part ends at %d, want %d", at, end, want)
+			}
+		}
+	}
+}

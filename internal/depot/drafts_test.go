@@ -64,6 +64,9 @@ func TestAKillKeepsTheGapsOfADraftAndNoneOfItsGuesses(t *testing.T) {
 	}
 	d := restart(badDrafter{layout: j.Layout})
 	r := begin(d, 10, 20, 30, 40)
+	if ranks := d.Guesses(1); len(ranks) != 1 || len(ranks[0]) != 2 || ranks[0][0].At != 0 || ranks[0][1].At != 20 {
+		t.Errorf("if the seal refused the piece, it would read %v again", ranks)
+	}
 	r.Arrived(30 + copy(r.Data[30:], "the fourth"))
 	d.LogParts() // and no sync
 

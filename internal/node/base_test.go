@@ -7,7 +7,9 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/fleet"
 	"mete/internal/job"
+	"mete/internal/mesh"
 	"mete/internal/replica"
 )
 
@@ -73,5 +75,17 @@ func TestABaseIsUsedOnlyIfEveryMemberWasEntitledToIt(t *testing.T) {
 			defer st.Close()
 			expect("as the output that a get replaces")
 		})
+	}
+}
+
+func TestOnlyAFollowerOfAnAuthorityThatWasTrustedForABaseSharesIt(t *testing.T) {
+	t.Parallel()
+	const old, added = 1, 2
+	n := &Node{entitled: map[uint64]bool{old: true}}
+	for authority, want := range map[uint64]bool{old: true, added: false} {
+		l := &mesh.Link{Peer: fleet.NoMember}
+		if l.Remote.Authority = authority; n.sharesBase(l) != want {
+			t.Errorf("a follower of authority %d shares the base: %t", authority, !want)
+		}
 	}
 }

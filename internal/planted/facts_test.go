@@ -3,9 +3,9 @@ package planted
 // inFacts are bugs that drop a fact, drop a retraction, or overrate a fact.
 var inFacts = []mutant{
 	{"the facts of a quorum dropped", "depot/witness.go", "\t\treturn facts.Voted\n", "\t\treturn 0\n",
-		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
+		"replica.TestAQuorumAndAnOwnReadEachLeaveAFact", "a quorum has left no fact"},
 	{"the facts of own reads dropped", "depot/witness.go", "(reads []facts.Fact) {\n\tw := &d.witness\n\tif w.log == nil {", "(reads []facts.Fact) {\n\tw := &d.witness\n\tif true {",
-		"fleettest.TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve", "though its disk had them"},
+		"replica.TestAQuorumAndAnOwnReadEachLeaveAFact", "an own read has left no fact"},
 	{"facts that are not synced with the journal", "depot/witness.go", "\td.SyncFirst(d.syncFacts)\n", "",
 		"replica.TestSavedPiecesOutlastAJobThatHadNotSettledThem", "saved bytes"},
 	{"facts that do not follow their bytes", "replica/candidates.go", "\treturn b.record(more...)\n", "\treturn nil\n",

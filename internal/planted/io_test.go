@@ -11,7 +11,7 @@ var outsideTheCore = []mutant{
 	{"a chunk is called saved with half of it", "dataset/billed.go", " && !have(piece+1)", " && false",
 		"dataset.TestABilledChunkCountsOnceAllItsPiecesHaveCome", "and is counted: true"},
 	{"saved chunks are cut where the parts are", "dataset/billed.go", "(e.Offset+int64(at))%", "int64(at)%",
-		"fleettest.TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks", "were read again"},
+		"dataset.TestABilledChunkEndsWhereTheFilesDoesThoughAPartBeginsWithinIt", "of the part ends at"},
 	{"recovered bytes believed", "depot/depot.go", "root, made := d.job.Hash(piece, data); d.Holds(", "root, made := d.SavedRoots(piece, piece+1)[piece], part; d.Holds(",
 		"sim.TestDamagedDisksAreRepaired", sim.ErrWrongBytes.Error()},
 	{"the count of reads forgotten", "depot/count.go", "\td.SetReads(d.booked)\n", "\td.SetReads(0)\n",

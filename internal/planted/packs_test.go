@@ -8,11 +8,11 @@ var inPacks = []mutant{
 	{"a twin that regains its name in a power cut", "store/twin.go", "t.relisted(filepath.Dir(twin))", "_ = filepath.Dir(twin)",
 		"store.TestAPowerCutAtEveryStepOfATwinLosesNothing", "the twin's"},
 	{"a kept file of a pack believed unread", "depot/partial.go", "r.hash(j, kept, kept.Of(data)) == sum", "len(sum) > 0",
-		"fleettest/nightly.TestAFileThatHasRottedIsNotReusedInAChangedPack", "wrong copy"},
+		"depot.TestAKeptFileOfAPackCountsOnlyIfItStillHasItsRoot", "pass for intact"},
 	{"a pack judged by its first file alone", "depot/depot.go", " && !failed {", " && !failed && e.File == h.File {",
 		"sim.TestNightsWithPacks", "peer"},
 	{"hashed and unhashed files in one pack", "job/job.go", "\t\treturn hashed\n", "\t\treturn plain\n",
 		"job.TestFilesThatNeedAQuorumShareNoPackWithOthers", "mixed"},
 	{"no deltas of packs after done", "recipe/exchange/pack.go", "b == nil && p.size == len(e.piece)", "b == nil",
-		"fleettest/nightly.TestAChangedPackCostsOnlyItsChangedFiles", "late peer"},
+		"recipe/exchange.TestADeltaOfAPackLeavesOutItsUnchangedFilesThoughTheBasesHaveGone", "the delta has 0 bytes"},
 }

@@ -3,9 +3,9 @@ package planted
 // These lie in the steps that keep a listed release whole.
 var inTheRepository = []mutant{
 	{"a kept release lent unchecked", "replica/lending.go", "err = ErrDamaged", "_ = ErrDamaged",
-		"fleettest/nightly.TestABorrowerPiecesAReleaseTogetherFromDamagedCopies", "the user's bytes are on loan"},
+		"replica.TestALendingGivesNoBytesThatDifferFromItsRecord", "piece 0 gives the error <nil>"},
 	{"a damaged release of a roll-out left as it is", "agent/pick.go", "return !d.damaged() && ", "return ",
-		"fleettest/nightly.TestAMemberThatLostItsDiskGetsBothReleasesOfARolloutThoughTheOnlyCopyIsDamaged", "is not on A"},
+		"agent.TestARolloutPassesOverAKeptReleaseOnlyIfThatHasNoKnownDamage", "passes for sound: true"},
 	{"a wait that goes by the job alone", "status/answer.go", "r.Release != v.Release", "false",
 		"status.TestAWaitNeedsEveryAgentOnTheSameMoveOfThePointer", "a wait says"},
 	{"a plan outlives its epoch", "publish/publish.go", "if s.Epoch != p.Epoch {", "if false {",

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
@@ -87,5 +88,16 @@ func TestAnEarlierJobsReadThatWaitsForTheHashIsNotSampled(t *testing.T) {
 		if sampled := p.Budget.Spent() > 0; sampled == own {
 			t.Errorf("where they are its own reads is %t, it samples them is %t", own, sampled)
 		}
+	}
+}
+
+// A lost piece is read whatever the peer's rank. Were a wrong guess a loss, every peer would buy that piece.
+func TestAPieceThatAnOlderCopyTurnsOutToLackIsNotLost(t *testing.T) {
+	p := NewStage(Config(job.Seal, peers, liars, pieces)).NewPeer(0)
+	p.Config.Reuse.Earlier = func(int, []dataset.Hash) bool { return true }
+	if p.Start().Offer(pieces, True); !p.State.Unfound(0) {
+		t.Fatal("the piece was not sought")
+	} else if p.State.Lost(0) {
+		t.Error("a piece that the peer never had counts as lost")
 	}
 }
