@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mete/internal/event"
@@ -47,6 +48,20 @@ func TestTheManualsRecipesForBackupAndRestoreWorkAsWritten(t *testing.T) {
 		"if mete release /srv/www/ref/ --forget e3; then exit 1; fi", restore,
 		"mete release /srv/www/ref/ --forget e3", "copies /srv/www/ref/ 2027-01-09 r2 r3",
 		"mete publish ./ref /backup/ref/ --as next", "mete release /backup/ref/ --forget e1")
+}
+
+// Later objects take the pointer's owner and group, so a pointer of root's own would shut out the publisher and the web server.
+func TestAPointerThatRootRestoresHasTheRepositorysOwnerAndGroup(t *testing.T) {
+	if _, err := exec.LookPath("jq"); err != nil || os.Geteuid() != 0 {
+		t.Skip("needs root and jq")
+	}
+	r := newReader(t)
+	r.on("alpha", "mkdir ref; echo data >ref/file; mete publish ./ref ./repo/ --as one; rm repo/mete-repository.json")
+	recipe := strings.NewReplacer("/srv/www/ref", filepath.Join(r.dir, "alpha/repo"), "mete release", ":").Replace(r.quote("releases.md", "od -An"))
+	if out, err := exec.Command("bash", "-ec", recipe).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	r.on("alpha", `test "$(stat -c %u:%g repo/mete-repository.json)" = "$(stat -c %u:%g repo)"`)
 }
 
 func TestStageCopiesARelease(t *testing.T) {
