@@ -3,17 +3,16 @@
 package planted
 
 import (
-	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 )
 
-// Off, since it builds the code again for each planted bug, which takes minutes. .ci/run turns it on,
+// Off, since it runs a test for each planted bug, which takes minutes. .ci/run turns it on,
 // and so should whoever changes the core.
 var withMutants = flag.Bool("mutants", false, "break the shipped code in each known way, and expect a test to notice")
 
@@ -27,18 +26,23 @@ type mutant struct {
 
 var mutants = slices.Concat(caughtByAFleet, caughtByOnePeer, caughtByTheSearch, simplerRules, undoneFixes, inLeaving, inPlaces, inPacks, amongFollowers, inHaste, inAdmission, inSeats, outsideTheCore, inLists, inTeams, amongMisledPeers, inPacing, inTheDiskPath, inTheRepository, inTrees, inFacts, inChanges, inStrikes, pastTheGate)
 
-// TestMutants shows that the checkers bite. It compiles each mutant, so it runs
-// only with: go test ./internal/planted -mutants
+// TestMutants shows that the checkers bite. It runs only with: go test ./internal/planted -mutants
 func TestMutants(t *testing.T) {
 	if !*withMutants {
 		t.Skip("it takes a minute or two; ask for it with -mutants")
 	}
-	for _, m := range mutants {
+	shared, inShared := sharedBuild(t)
+	shared.compile(t)
+	for n, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
+			b := shared
+			if !inShared[n] {
+				b = m.ownBuild(t)
+			}
 			pkg, test, _ := strings.Cut(m.test, ".")
-			cmd := exec.Command("go", "test", "-vet=off", "-tags=full", "-ldflags=-s -w", "-run", "^"+test+"$", "../"+pkg)
-			cmd.Env = append(os.Environ(), "GOFLAGS=-overlay="+m.overlay(t)) // so that it reaches a program that the test builds
+			cmd := b.command(b.tests(t, pkg), "-test.timeout=10m", "-test.run", "^"+test+"$")
+			cmd.Dir, cmd.Env = filepath.Join("..", pkg), append(cmd.Env, fmt.Sprint(switchVariable, "=", switchOf(n)))
 			out, err := cmd.CombinedOutput()
 			if err == nil || !strings.Contains(string(out), m.says) {
 				t.Errorf("%s should have failed with %q, but gave:\n%s", m.test, m.says, out)
@@ -51,7 +55,7 @@ func TestMutants(t *testing.T) {
 func TestEveryPlantedBugFitsTheCode(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			m.overlay(t)
+			m.plant(t)
 			pkg, test, _ := strings.Cut(m.test, ".")
 			test, _, _ = strings.Cut(test, "/")
 			files, _ := filepath.Glob(filepath.Join("..", pkg, "*_test.go"))
@@ -75,29 +79,33 @@ var unmasking = map[string][]edit{
 	"a follower's bytes pass for a member's": {{"protocol/swarm/conduct.go", "if v.Attested() && !s.isMember(l.peer) {\n\t\treturn !v.Doubted(i)", "if false {\n\t\treturn !v.Doubted(i)"}},
 }
 
-// overlay returns a file that has the go command compile the mutant in place of the original.
-func (m mutant) overlay(t *testing.T) string {
+// A change is an edit, with the path and the text of its file.
+type change struct {
+	edit
+	path, source string
+}
+
+func (c change) edited() string { return strings.Replace(c.source, c.old, c.new, 1) }
+
+// plant finds the place of each of the mutant's edits.
+func (m mutant) plant(t *testing.T) (changes []change) {
 	t.Helper()
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	replace := map[string]string{}
 	for _, e := range append([]edit{{m.file, m.old, m.new}}, unmasking[m.name]...) {
-		original, err := filepath.Abs(filepath.Join("..", e.file))
-		check(err)
-		source, err := os.ReadFile(original)
-		check(err)
+		path, err := filepath.Abs(filepath.Join("..", e.file))
+		check(t, err)
+		source, err := os.ReadFile(path)
+		check(t, err)
 		if n := strings.Count(string(source), e.old); n != 1 {
-			t.Fatalf("%s has %q %d times; bring this mutant up to date", e.file, e.old, n)
+			t.Fatalf("%s has %q %d times; bring the mutant %q up to date", e.file, e.old, n, m.name)
 		}
-		replace[original] = filepath.Join(t.TempDir(), "mutant.go")
-		check(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o644))
+		changes = append(changes, change{e, path, string(source)})
 	}
-	overlay := filepath.Join(t.TempDir(), "overlay.json")
-	text, err := json.Marshal(map[string]any{"Replace": replace})
-	check(err)
-	check(os.WriteFile(overlay, text, 0o644))
-	return overlay
+	return changes
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
