@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 	"mete/internal/vault"
 )
 
@@ -35,6 +36,7 @@ func TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault(t *testing.T) {
 		"was right, and is hidden": {before: sumOf(data), damaged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testsize.Sample(t, 2)
 			t.Parallel()
 			s := newSite(t, 3)
 			check(t, os.WriteFile(s.data, data, 0o644))

@@ -1,9 +1,11 @@
 package fleettest
 
 import (
+	"flag"
 	"net/http"
 	"os"
 	"runtime/debug"
+	"syscall"
 	"testing"
 
 	"mete/internal/disk"
@@ -20,7 +22,22 @@ func Main(m *testing.M) {
 	if !testsize.Race {
 		debug.SetGCPercent(400) // the heap is small, and collecting it took an eighth of the time
 	}
+	// On a disk the fleets spend most of their time on syncs and on making files. With -tags full they always run there.
+	if flag.Parse(); testsize.Quick() && os.Getenv("TMPDIR") == "" && suitsFleets(memory) {
+		os.Setenv("TMPDIR", memory)
+	}
 	m.Run()
+}
+
+// memory is a folder that is on no disk.
+const memory = "/dev/shm"
+
+// suitsFleets reports whether a folder has room for the fleets' files, and lets them run their hooks.
+func suitsFleets(folder string) bool {
+	const room, writable, noExec = 2 << 30, 2, 8
+	var volume syscall.Statfs_t
+	return syscall.Statfs(folder, &volume) == nil && syscall.Access(folder, writable) == nil &&
+		volume.Flags&noExec == 0 && volume.Bavail*uint64(volume.Bsize) >= room
 }
 
 // These give the tests of other packages what this one's reach directly.

@@ -101,6 +101,7 @@ func TestForgeriesThatAreFoundOutOpenNoGate(t *testing.T) {
 
 // Hosts that sent all their roots, or a stall that closed the swarm, would send most bytes abroad.
 func TestAnOutageOfTheVaultCostsFewBytes(t *testing.T) {
+	testsize.Costly(t)
 	seeds(t, 2, func(t *testing.T, seed uint64) {
 		c := named(t, "quiet", seed, job.Crash, 24)
 		c.Faults = []Fault{{Kind: Outage, At: time.Second, For: []time.Duration{4, 21}[seed] * time.Minute}}

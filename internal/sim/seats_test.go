@@ -77,6 +77,7 @@ func TestRandomNightsWithSeats(t *testing.T) {
 }
 
 func TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart(t *testing.T) {
+	testsize.Costly(t)
 	t.Parallel()
 	const nights = 8
 	for seed := range uint64(nights) {

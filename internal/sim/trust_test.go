@@ -73,6 +73,7 @@ func allDone(r *Result) error {
 }
 
 func TestNoSingleReadOutweighsTheFleet(t *testing.T) {
+	testsize.Costly(t)
 	t.Parallel()
 	Sweep(t.Context(), 1, testsize.Pick[uint64](100, 1500), trustNight, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if err := allDone(r); err != nil {

@@ -82,6 +82,7 @@ func TestHealthyNodesStayNearTheirFloors(t *testing.T) {
 
 // The simulator's own checks hold each peer to its credit and its ceiling.
 func TestLiarsThatMisreportTheirSpeedsCostNoMoreThanSilentOnes(t *testing.T) {
+	testsize.Costly(t)
 	t.Parallel()
 	play := func(name string) *Result {
 		c := named(t, "generations", 1, job.Seal, 16)

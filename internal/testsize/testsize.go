@@ -30,11 +30,22 @@ func OnlyFull(t testing.TB) {
 	}
 }
 
-// Sample skips all but about one in n of a costly table's rows, and always the same ones, so that a package ends within
-// the ten minutes that 'go test' allows it. Every row runs with -tags full, with -race, or when -run names the tests.
+// Quick reports whether a whole package is being run by a plain 'go test', which allows it ten minutes.
+// It is false with -tags full, with -race, and when -run names the tests. The flags must have been parsed.
+func Quick() bool { return !tagged && !Race && flag.Lookup("test.run").Value.String() == "" }
+
+// Sample skips all but about one in n of a costly table's rows in a Quick run, and always the same ones.
 func Sample(t testing.TB, n byte) {
 	t.Helper()
-	if named := flag.Lookup("test.run").Value.String() != ""; !tagged && !Race && !named && sha256.Sum256([]byte(t.Name()))[0]%n != 0 {
+	if Quick() && sha256.Sum256([]byte(t.Name()))[0]%n != 0 {
 		t.Skip("this row is not in the sample; it runs with -tags full, -race or -run")
+	}
+}
+
+// Costly skips a test in a Quick run.
+func Costly(t testing.TB) {
+	t.Helper()
+	if Quick() {
+		t.Skip("this test is costly; it runs with -tags full, -race or -run")
 	}
 }
