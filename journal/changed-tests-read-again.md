@@ -48,7 +48,7 @@ These are the worst peer's figures, from one run each on four shared cores. 800 
 
 | Judge | Change | As strict? |
 |---|---|---|
-| `internal/audit/check.go` | One comment | Yes |
+| `internal/audit/check.go` | One comment, and later a dead process's late answers no longer count against a disk that has been replaced | Slightly weaker, and right. They still count against the disk that the process had |
 | `internal/lab/judge.go` | Shares and the floor count only members, and there is a limit on copies read | Yes. A scenario of a45b5564 has only members, so its figures are the same, and no such scenario has changed. `--liars=0` lowers the floor, which is stricter |
 | `internal/sim/bound.go` | A node with `--regional-copy` may read its part of its region's copy | Yes. The term is 0 for any other node, and only one new test gives that flag |
 | `internal/sim/check.go` | A misled peer under a seal may give up only under `MisledAlone` | Stricter. Only the tests that run such a peer alone for two minutes set that, and each says which nodes must fail |

@@ -51,13 +51,16 @@ func TestAQueueOnTheWayInNarrowsTheWindowsUntilItEnds(t *testing.T) {
 }
 
 func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
-	c := New(1000, false)
-	play(c, Path{Out: 600 * time.Millisecond, In: 600 * time.Millisecond, TheirQueue: 600 * time.Millisecond}, 10*time.Second)
-	if c.Pace().Rate > 0 {
-		t.Fatal("equal queues both ways were put down to the uplink")
+	var c *Controller
+	for _, told := range []time.Duration{600 * time.Millisecond, 0} { // of the neighbour's own queue
+		c = New(1000, false)
+		play(c, Path{Out: 600 * time.Millisecond, In: 600 * time.Millisecond, TheirQueue: told}, 10*time.Second)
+		if c.Pace().Rate > 0 {
+			t.Fatal("equal queues both ways were put down to the uplink")
+		}
 	}
 	play(c, Path{Out: 600 * time.Millisecond}, time.Second)
-	if c.Pace().Rate == 0 || c.Pace().Rate > 0.9*c.Up.Rate || !c.Pace().Strict || !c.Narrow() {
+	if c.Pace().Rate == 0 || c.Pace().Rate > c.Up.Rate/2 || !c.Pace().Strict || !c.Narrow() {
 		t.Fatalf("the limit is %.0f, where %.0f filled the queue", c.Pace().Rate, c.Up.Rate)
 	}
 	play(c, Path{}, memory)
