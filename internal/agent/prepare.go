@@ -96,6 +96,18 @@ func (s *versions) unprepare(v version, offered bool) error {
 	return s.setPrepared(v, false)
 }
 
+// takeBack marks a version that may have been offered for use. It returns errHeld if a job has taken that offer.
+func (s *versions) takeBack(v version) error {
+	if s.prepared(v) {
+		release, err := s.excludeJobs(v)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	return s.unprepare(v, true)
+}
+
 // passedNote says that the command has passed a version. The lack of a mark does not, since the agent may have had no command then.
 var passedNote = state.Bytes("note-passed")
 
@@ -145,8 +157,8 @@ func (r *rejection) Error() string { return r.why }
 // prepareOnce readies a version unless it has passed already.
 func (t *target) prepareOnce(ctx context.Context, v version) (err error) {
 	if t.PrepareCommand != "" && t.versions.untested(v) {
-		if err := t.versions.unprepare(v, true); err != nil {
-			return err
+		if err := t.versions.takeBack(v); err != nil {
+			return fmt.Errorf("cannot prepare %s: %w", t.versions.nameOf(v), err)
 		}
 	}
 	if t.versions.prepared(v) {

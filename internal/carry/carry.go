@@ -67,6 +67,20 @@ func (t Trip) CatchUp() (Receipt, error) {
 	return Receipt{state.At(t.FS, t.From), passed}, err
 }
 
+// Outdated returns the sorted names of the copies in To that CatchUp would replace or delete.
+func (t Trip) Outdated() []string {
+	folder := state.At(t.FS, t.To)
+	r, _ := readRecord(folder) // CatchUp reports the error
+	t.adoptEarlierCopies(folder, r)
+	sorted := slices.Sorted(slices.Values(t.Names))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Files)), func(name string) bool {
+		if _, carried := slices.BinarySearch(sorted, name); carried {
+			return !t.needsCopy(r, name, false)
+		}
+		return !t.deleted(name) || !r.Files[name].isCopy(t.FS, t.To+name)
+	})
+}
+
 // run may be cut short at any call to the disk, and be run again. The record names a copy before that is renamed into place.
 func (t Trip) run(replace bool) (r record, err error) {
 	folder := state.At(t.FS, t.To)
@@ -125,14 +139,17 @@ func (t Trip) needsCopy(r record, name string, replace bool) bool {
 	return !current && was.isCopy(t.FS, t.To+name)
 }
 
+// deleted reports whether the node has deleted a file from From, so that its copy is to go too.
+func (t Trip) deleted(name string) bool {
+	info, err := t.FS.Stat(t.From + name)
+	return !t.Shown && (disk.Missing(err) || info.Type.IsDir()) && exists(t.FS, t.From)
+}
+
 // dropDeleted removes the untouched copies of the files that From lacks, and takes them off the record.
 func (t Trip) dropDeleted(r record) error {
-	if t.Shown || !exists(t.FS, t.From) {
-		return nil
-	}
 	changed := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(r.Files)) {
-		if info, err := t.FS.Stat(t.From + name); !disk.Missing(err) && !info.Type.IsDir() {
+		if !t.deleted(name) {
 			continue
 		} else if r.Files[name].isCopy(t.FS, t.To+name) {
 			if changed[remove(t.FS, t.To, name, t.Released)] = true; exists(t.FS, t.To+name) {
@@ -246,6 +263,9 @@ func cloneOrCopy(fsys disk.FS, from, to string) error {
 		return err
 	}
 	defer source.Close()
+	if err := source.Sync(); err != nil { // a write through a mapping moves the file's times only if its page is clean
+		return err
+	}
 	f, err := disk.Create(fsys, to)
 	if err != nil {
 		return err

@@ -238,3 +238,59 @@ func TestAHotfixDuringARollOutLeavesNoIndexSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(releaser)
+		want      string // in the index of the version in use
+	}{
+		"the index is rebuilt": {func(r releaser) { r.WriteFile("out/p0/current/db.idx", []byte("new")) }, "new"},
+		"the index is deleted": {func(r releaser) { r.Must(os.Remove(filepath.Join(r.Peers[0].Out, "current/db.idx"))) }, ""},
+		"a command is added": {func(r releaser) {
+			r.Peers[0].Stop()
+			r.Peers[0].Agent("--release", "current", "--local", "*.idx", "--prepare", `printf built > "$1/db.idx"`)
+		}, "built"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReleases(t, 1, []string{"--local", "*.idx"}, func(r releaser) {
+				p := r.Peers[0]
+				r.WriteFile("out/p0/current/db.idx", []byte("old"))
+				r.publish("B", "B", "--no-switch")
+				r.point("B", "--to", "nobody")
+				Until(func() bool { _, err := os.Stat(filepath.Join(p.Out, "releases/B.json")); return err == nil })
+				held, err := agent.TakeHold(t.Context(), p.Out, "B")
+				r.Must(err)
+				defer held.Release()
+				c.meanwhile(r)
+				r.point("B")
+				Until(func() bool { return r.keeper(p).shown() == "B" })
+				kept, _ := os.ReadFile(filepath.Join(held.Path, "db.idx"))
+				if shown, _ := os.ReadFile(filepath.Join(p.Out, "current/db.idx")); string(kept) != "old" || string(shown) != c.want {
+					r.Errorf("the job's index holds %q, and that of the version in use %q", kept, shown)
+				}
+			})
+		})
+	}
+}
+
+func TestACanaryReturnsToAHeldReleaseAsTheJobHasIt(t *testing.T) {
+	runReleases(t, 1, []string{"--local", "*.idx"}, func(r releaser) {
+		p := r.Peers[0]
+		r.WriteFile("out/p0/current/db.idx", []byte("old"))
+		r.publish("B", "B")
+		r.reach("B", p)
+		defer r.keeper(p).hold()()
+		r.point("A")
+		r.reach("A", p)
+		for _, name := range []string{"db.idx", "made.idx"} {
+			r.WriteFile("out/p0/current/"+name, []byte("new"))
+		}
+		r.point("B")
+		r.reach("B", p)
+		for name, want := range map[string]string{"db.idx": "old", "made.idx": "new"} {
+			if text, _ := os.ReadFile(filepath.Join(p.Out, "current", name)); string(text) != want {
+				r.Errorf("%s holds %q", name, text)
+			}
+		}
+	})
+}
