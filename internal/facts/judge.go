@@ -141,7 +141,7 @@ func (j *Judge) Judge(file int, facts []Fact, failed ...Retraction) Verdict {
 	}
 	best.Summed = c.summed
 	best.ByHash = best.Standing >= Provisional && j.seal == 0 && j.job.Files.At(file).Checksum.Trusted() &&
-		!slices.ContainsFunc(facts, func(f Fact) bool { return j.tiesToVersion(file, f) })
+		!slices.ContainsFunc(facts, func(f Fact) bool { return j.TiesToVersion(file, f) })
 	return best
 }
 

@@ -75,8 +75,8 @@ func (j *Judge) sameVersion(file int, f Fact) bool {
 	return f.File.Same(is)
 }
 
-// tiesToVersion reports whether a fact says that its bytes are those of a file's version, and not only that they have its hash.
-func (j *Judge) tiesToVersion(file int, f Fact) bool {
+// TiesToVersion reports whether a fact says that its bytes are those of a file's version, and not only that they have its hash.
+func (j *Judge) TiesToVersion(file int, f Fact) bool {
 	why := f.Why
 	return f.Len > 0 && !why.Mirrored && !why.Guessed && !why.Unpinned && j.Same(file, f) && !j.void(f)
 }

@@ -143,13 +143,19 @@ func (s *span) verdictOn(c *candidate, covering []facts.Fact) chunk {
 			v.rank = max(v.rank, slices.Index(s.versions, f.File.Version))
 		}
 	}
-	if c.summed != nil && v.named {
+	if c.summed != nil && v.named && s.sumSpeaksFor(c, covering) {
 		covering = append(covering, *c.summed)
 	}
 	if v.Verdict = s.judge(covering, c.failed); c.wary && c.summed == nil && (v.Standing < facts.Settled || v.Guess) {
 		v.Verdict = facts.Verdict{}
 	}
 	return v
+}
+
+// sumSpeaksFor reports whether a candidate's match counts for the bytes that some facts name. An earlier job's checksum may have come
+// from a stale list. It shows that bytes are undamaged, but some fact must show that they are of the file's version.
+func (b *fileImport) sumSpeaksFor(c *candidate, named []facts.Fact) bool {
+	return c.summed.File.Checksum == b.is.Checksum || slices.ContainsFunc(named, func(f facts.Fact) bool { return b.known.judge.TiesToVersion(b.file, f) })
 }
 
 // evidence returns that of what the import itself has found.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -109,6 +110,39 @@ func TestOwnReadsOfAnotherFileDoNotOutlastAStaleList(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The same, where the two files end alike, and only the second job reads that end. The whole then has the stale hash.
+func TestAReadOfAFilesEndTiesNoStaleHashToItsVersion(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"crash", "byzantine"} {
+		t.Run(faults, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				old, z, p := Chunks(200, "old"), Chunks(200, "z"), f.Peers[0]
+				begin := func(name string, withheld ...string) {
+					f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+						if slices.Contains(withheld, path.Base(r.URL.Path)) && strings.HasSuffix(r.Header.Get("Range"), fmt.Sprint("-", len(z)-1)) {
+							w.WriteHeader(http.StatusServiceUnavailable)
+						} else {
+							vault.ServeHTTP(w, r)
+						}
+					})
+					p.Get("--faults", faults, "--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, "%x  %s\n%x  z\n", sha256.Sum256(old), name, sha256.Sum256(z))))
+					time.Sleep(20 * time.Second)
+					p.Stop()
+				}
+				f.Vault.Put("a", old)
+				f.Vault.Put("z", z)
+				begin("a", "a", "z")
+				f.Must(os.Remove(filepath.Join(f.Dir, DataName, "a")))
+				f.Vault.Put("b", slices.Concat(Chunks(1, "new"), old[ChunkSize:]))
+				begin("b", "z")
+				f.Vault.Intercept(nil)
+				p.Get("--faults", faults)
+				p.AwaitDone()
+			})
+		})
 	}
 }
 
