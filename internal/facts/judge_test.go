@@ -78,6 +78,7 @@ func TestWhatEachKindOfEvidenceIsWorth(t *testing.T) {
 		"nobody's read":                    {job: quorum, facts: []Fact{read(Reader{})}, want: held},
 		"nobody's read, directly":          {job: direct, facts: []Fact{read(Reader{})}, want: Verdict{Standing: Settled}},
 		"a read that may be of another":    {job: crash, facts: []Fact{about(none, Evidence{Kind: Read, Unpinned: true})}},
+		"such a read, and a dropped hash":  {job: crash, facts: []Fact{about(none, Evidence{Kind: Read, Unpinned: true}), about(hash, Evidence{Kind: Summed, Mirrored: true})}},
 		"such a read, and a new hash":      {job: directlyHashed, facts: []Fact{unpinned}},
 		"a sealed read, and a new hash":    {job: directlyHashed, facts: []Fact{unpinned, finished}, want: Verdict{Standing: Settled, Own: true, Doubted: true}},
 		"a seal alone, and a new hash":     {job: directlyHashed, facts: []Fact{finished}},

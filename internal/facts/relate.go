@@ -30,6 +30,16 @@ func (j *Judge) Related(file int, f Fact) bool { return j.relate(file, f) != unr
 // Same reports whether a fact is about the version of a file that the job has.
 func (j *Judge) Same(file int, f Fact) bool { return j.relate(file, f) >= changed }
 
+// OnlyHashed reports whether a fact would be about the version that the job has, if more than a hash named its bytes.
+func (j *Judge) OnlyHashed(file int, f Fact) bool {
+	if !f.Why.Mirrored {
+		return false
+	}
+	why := *f.Why
+	why.Mirrored, f.Why = false, &why
+	return j.relate(file, f) == same
+}
+
 func (j *Judge) relate(file int, f Fact) relation {
 	was, is := *f.File, j.job.Files.At(file)
 	had, want := was.Checksum, is.Checksum

@@ -22,7 +22,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/testsize"
 )
@@ -84,6 +83,8 @@ type holding struct {
 	renamed bool
 	// rotated says that another file has taken its file's name. A seal then finds only whole pieces, by their roots.
 	rotated bool
+	// unjudged says that it was read under a seal, and that only runs with hashes have saved it since. Nothing then shows which version it is of.
+	unjudged bool
 	// pieces are the longer ones in which it was paid for or saved, as ranges of its file's chunks. One hash names all of such a piece.
 	pieces [][2]int
 }
@@ -98,7 +99,7 @@ func (h *holding) owed(content string, now terms) bool {
 	}
 	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
 		switch {
-		case (h.renamed || was.marked&only(content) != 0 && !(h.own && comparable(h.readBy))) && now.proof == noProof:
+		case (h.renamed || h.unjudged || was.marked&only(content) != 0 && !(h.own && comparable(h.readBy))) && now.proof == noProof:
 			return false
 		case h.renamed && h.rotated && now.proof == hashes: // no seal has shown whose it is, and no record under its old name has a hash
 			return false
@@ -125,8 +126,6 @@ type sequence struct {
 	now   terms
 	disks map[string]map[chunkID]*holding
 	again map[string][]chunkID
-	// lenient leaves it to the test to judge again.
-	lenient bool
 	// unversioned has the files that were last known by a seal's versions or by other names, and byHash says that a run then took
 	// them up by their hashes. Until that run is done, they are good for no run that lacks the hashes.
 	unversioned, marked contents // see terms for the second
@@ -169,6 +168,7 @@ func (s *sequence) served(peer, file string, nth int64) {
 		s.again[peer] = append(s.again[peer], id)
 		s.Logf("%s buys %v again: %+v", peer, id, []any{h.paid, h.readBy, h.savedBy})
 	}
+	h.unjudged = s.now.proof >= vaultsSeal && h.savedBy == nil
 	h.served, h.paid, h.own, h.readBy = time.Now(), false, false, s.now
 }
 
@@ -323,7 +323,7 @@ func (s *sequence) stop(p *Peer, how ending) {
 	if p.Stop(); p.Count(DoneEvent) > 0 {
 		p.AwaitDone()
 		for _, h := range s.disks[p.Name] { // only this run's record is left
-			h.rotated = false
+			h.rotated, h.unjudged = false, h.unjudged && s.now.proof == hashes
 			h.savedBy, h.renamed, h.own, h.readBy = []terms{s.now}, false, h.own && (h.readBy == s.now || h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
 		}
 		return
@@ -347,7 +347,7 @@ func (s *sequence) noteDurable(p *Peer) {
 		for _, r := range e.Ranges {
 			for _, id := range ids[r[0]:r[1]] {
 				h := s.holding(p.Name, id)
-				h.savedBy, h.renamed = append(h.savedBy, s.now), false
+				h.savedBy, h.renamed, h.unjudged = append(h.savedBy, s.now), false, h.unjudged && s.now.proof == hashes
 			}
 		}
 	}
@@ -421,7 +421,7 @@ func (s *sequence) run(first, last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.members {
-		if len(s.again[p.Name]) > 0 && !s.lenient {
+		if len(s.again[p.Name]) > 0 {
 			p.fatalf("was served %v, though its disk had them", s.again[p.Name])
 		}
 		for _, h := range s.disks[p.Name] {
@@ -517,6 +517,8 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 		"own reads under a seal, damage, and a hash under the direct rule": {31100114, -31100995, 31101243, 31101134, 31101303, 31101996},
 		"a lent file, and a wrong guess at all of it":                      {-31100415, -31100809, -31101745},
 		"a spot check, a kill and a later power cut":                       {-31100755},
+		"a spot check of a file that a neighbour took by its hash":         {31101389},
+		"an error of the model about a read that no seal has judged":       {32401256},
 		"a corrected hash, and then the direct rule":                       {-31101671},
 		"a guess of the direct rule over another job's bytes":              {32200194, 32301213},
 		"an error of the model about rotated names":                        {-31101531},
@@ -530,28 +532,5 @@ func TestRareSequencesThatOnceBoughtAChunkAgain(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-// In 32401256 a pack is damaged, and jobs follow with a seal, with hashes and with neither. In 31101389 a neighbour takes a file by its hash,
-// and the next job has none. A seed does not fix who reads what, so only most of its plays show the bug.
-func TestRareSequencesThatStillBuyAChunkAgain(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []int{32401256, 31101389} {
-		var broken error
-		for play := 0; play < 40 && broken == nil; play++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) { // which waits for the parallel test in it
-				t.Run("fleet", func(t *testing.T) {
-					Run(t, 2+seed%2, func(f *Fleet) {
-						s := newSequence(f, seed)
-						s.lenient = true
-						if s.play(); len(s.again) > 0 {
-							broken = fmt.Errorf("seed %d bought these again: %v", seed, s.again)
-						}
-					})
-				})
-			})
-		}
-		knownbug.Expect(t, "rare-sequences-buy-again", broken)
 	}
 }

@@ -50,18 +50,24 @@ func (h *importer) listLast(file int, was dataset.File) {
 // A seal will say which pieces have stayed, and the job then finds those by their roots, so it reads no guess for them. Elsewhere
 // a new checksum may be all that shows the change. A part of a read is never Final, and must not pass for one of the new version.
 // A guess does not show that its version was finished, since it may be an older read that was restated.
+// A file that was finished by its hash alone has not been replaced, but only the peer's own reads are known to be of its version.
 func (h *importer) superseded(file int, all []facts.Fact) func(facts.Fact) bool {
 	is, judge := h.job.Files.Ref(file), h.known.judge
-	var sealedOver, finished []*dataset.File
+	var sealedOver, finished, byHash []*dataset.File
 	for _, f := range all {
 		was := f.File
 		if !f.Why.Final || f.Why.Guessed || was.Name != is.Name || judge.Same(file, f) || slices.ContainsFunc(finished, versionOf(f)) {
 			continue
 		} else if finished = append(finished, was); judge.Replaced(file, f) {
 			sealedOver = append(sealedOver, was)
+		} else if judge.OnlyHashed(file, f) {
+			byHash = append(byHash, was)
 		}
 	}
 	return func(f facts.Fact) bool {
+		if f.Why.Kind == facts.Read && slices.ContainsFunc(byHash, versionOf(f)) && judge.TiesToVersion(file, f) {
+			return false
+		}
 		return slices.ContainsFunc(sealedOver, versionOf(f)) || !f.Why.Final && judge.Same(file, f) && slices.ContainsFunc(finished, versionOf(f))
 	}
 }
