@@ -61,6 +61,6 @@ Another second reader read each removed or changed line, and ran only the plante
 | `granted_test.go` (2c621b13), `closing_test.go` (dad6f8f2) | Stricter. Each old row keeps its checks, though the second's now run with `--keep 3` |
 | `paid_once_test.go` (f8007476) | As strict. Only the new marked test is lenient |
 | `rumours_test.go`, `united_test.go`, `stale_etag_test.go`, `inherit_test.go` | As strict. Helpers gained arguments or a switch that the old callers leave unset, and one call lost an argument |
-| `TestRareSequencesThatOnceBoughtAChunkAgain` (46de2f6e) | Seed 31101389 went with a fix that gave a wrong copy. [The case is listed](bugs/rare-sequences-buy-again.md), and the marked test now plays that seed |
+| `TestRareSequencesThatOnceBoughtAChunkAgain` (46de2f6e) | Seed 31101389 went with a fix that gave a wrong copy. [A narrower fix](bugs/rare-sequences-buy-again.md) has brought the seed back |
 | The marked test of `replaced-run-returns-as-ghost` (025be119) | It replaces sixteen runs in place of one, since the bug does not show for each. The check is unchanged |
 | The planted bug "a clone's original taken for absent" (e640d8e8) | As strict. It was fitted to a changed line, and a run shows that its test still catches it |

@@ -10,4 +10,6 @@
 
 **Cost.** If the vault drops such a request unserved, `cost` is above the meter.
 
+The outside check of the promises had found `cost` 3% under the meter at e4c7020e, with seed 577806019. It held in one replay after the fix.
+
 **Test.** `TestTheCostHasTheAnswersThatAreGivenUp`.

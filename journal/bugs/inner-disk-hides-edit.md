@@ -9,7 +9,7 @@
 **Fix.** Each hash of the vault's records the mount of its file's own disk. A seal has one ID for all disks, so `--reuse` reads every file after any of them was mounted again.
 
 **Left.** A sync from the path still keeps the old bytes, until the machine restarts. Commit bfd46ef9 mended that too, by recording each file's own disk in its facts, and that part was undone.
-Only root can tell a cut from a clean unmount, so a node must read the disk again after both or after neither. And [a disk that has been away must cost no reads](unmounted-subfolder-empties-copy.md).
+Once the disk is mounted again, nothing tells a cut from a clean unmount, so a node must read the disk again after both or after neither. And [a disk that has been away must cost no reads](unmounted-subfolder-empties-copy.md).
 See [unseen-power-cut-hides-edit](unseen-power-cut-hides-edit.md).
 
 **Tests.** `TestAVersionOutlastsAMountOnlyWithItsBytes`. `TestAPowerCutThatLeavesNoSignHidesNoEdit` is marked for what is left.
