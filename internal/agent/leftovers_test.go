@@ -14,7 +14,7 @@ import (
 )
 
 // compareRuns sets one run's file aside, lets a later run make its namesake, and reports which of the two stay.
-func compareRuns(t *testing.T, earlier, later string, passed, carried bool) (stay [2]bool) {
+func compareRuns(t *testing.T, earlier, later string, passed bool, meanwhile ...func(earlier, later string) error) (stay [2]bool) {
 	out := filepath.Join(t.TempDir(), "v")
 	paths := [2]string{out + store.AsideInfix + "2/d/f", out + "/d/f"}
 	for i, text := range []string{earlier, later} {
@@ -30,19 +30,19 @@ func compareRuns(t *testing.T, earlier, later string, passed, carried bool) (sta
 	if err != nil {
 		t.Fatal(err)
 	}
-	before := map[string]outline{}
-	for name := range e.entries {
-		if carried {
-			before[name] = outline{}
+	asides := asidesOf(out)
+	for _, change := range meanwhile {
+		if err := change(paths[0], paths[1]); err != nil {
+			t.Fatal(err)
 		}
 	}
-	e.deleteRemade(asidesOf(out), before, passed, map[string]fileSum{})
+	e.deleteRemade(asides, passed)
 	return [2]bool{!gone(out + store.AsideInfix + "2"), !gone(out + "/d")}
 }
 
-func TestALeftoverGoesOnlyOnceItHasBeenMadeAgain(t *testing.T) {
+func TestALeftoverGoesOnlyIfAnotherFileHasItsBytes(t *testing.T) {
 	t.Parallel()
-	long := strings.Repeat("x", leastRemade)
+	long := strings.Repeat("x", 1<<20)
 	for name, c := range map[string]struct {
 		earlier, later string
 		passed         bool
@@ -53,25 +53,30 @@ func TestALeftoverGoesOnlyOnceItHasBeenMadeAgain(t *testing.T) {
 		"another end":          {long + "ab", long + "b", false, [2]bool{true, true}},
 		"nothing":              {"whole", "", false, [2]bool{true, false}},
 		"only a header":        {long, long[1:], false, [2]bool{true, false}},
-		"the same":             {"whole", "whole", false, [2]bool{false, false}},
-		"cut sooner":           {long + "more", long, false, [2]bool{false, false}},
+		"the same":             {"whole", "whole", false, [2]bool{true, false}},
+		"cut sooner":           {long + "more", long, false, [2]bool{true, false}},
 		"cut later":            {long, long + "more", false, [2]bool{false, true}},
 		"the same, and passed": {"whole", "whole", true, [2]bool{false, true}},
 		"shorter, and passed":  {long + "more", long, true, [2]bool{true, true}},
 	} {
-		if stay := compareRuns(t, c.earlier, c.later, c.passed, false); stay != c.stay {
+		if stay := compareRuns(t, c.earlier, c.later, c.passed); stay != c.stay {
 			t.Errorf("%s: of the earlier and the later file, these stay: %v", name, stay)
 		}
 	}
-	if stay := compareRuns(t, long+"an edit", long, false, true); !stay[0] {
-		t.Error("a carried file has gone, though the later run was cut before its end")
+	for _, passed := range []bool{false, true} {
+		grow := func(earlier, later string) error {
+			return errors.Join(os.WriteFile(earlier, []byte("notes, one"), 0o644), os.WriteFile(later, []byte("notes, two"), 0o644))
+		}
+		if stay := compareRuns(t, "notes", "notes", passed, grow); stay != [2]bool{true, true} {
+			t.Errorf("of two files that have grown since they were listed, these stay: %v", stay)
+		}
 	}
 }
 
 func TestOutputThatDiffersInEachRunGivesBackItsRoom(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if compareRuns(t, "built at 10:00, cut", "built at 10:01, whole", true, false)[0] {
+	if compareRuns(t, "built at 10:00, cut", "built at 10:01, whole", true)[0] {
 		broken = errors.New("the cut file stays aside, and keeps its room")
 	}
 	knownbug.Expect(t, "unrepeated-output-holds-room", broken)

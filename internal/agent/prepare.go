@@ -249,7 +249,7 @@ func (t *target) runPrepare(ctx context.Context, v, previous version) (why strin
 	case ctx.Err() != nil:
 		return "", ctx.Err()
 	case failure != nil && full: // which says nothing of the data
-		return "", disk.Explain(fmt.Errorf("--prepare failed: %s (%v): %w", cmp.Or(said, "it printed nothing"), failure, syscall.ENOSPC))
+		return "", disk.Explain(fmt.Errorf("--prepare failed: %s (%v): %w%s", cmp.Or(said, "it printed nothing"), failure, syscall.ENOSPC, t.leftoversAdvice(v)))
 	case errors.As(failure, new(interface{ ExitCode() int })):
 		return cmp.Or(said, "it printed nothing") + " (" + failure.Error() + ")", nil
 	case failure != nil: // it could not be started

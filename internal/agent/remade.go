@@ -1,11 +1,11 @@
 package agent
 
-// This file gives back the room of what failed runs of --prepare have left. A file does not say who made it, or whether it can be made again:
-// it may be a bystander's, or the command may have moved it here. So it is set aside first, and goes only once a later run has made it again.
+// This file gives back the room of what failed runs of --prepare have left. A file does not say who made it, or whether it can be made again: it may be
+// a bystander's, or the command may have moved it here, even in each of several runs. So a file goes only if another that stays has all its bytes.
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -19,28 +19,10 @@ import (
 	"mete/internal/store"
 )
 
-// leastRemade is how much of a file a run that was cut must have made again to show that it makes that file. Less may be a header that other files have too.
-const leastRemade = 1 << 20
-
-// mostReruns bounds the runs that follow at once on such a deletion, since the output may not fit the disk at all.
-const mostReruns = 32
-
-// reruns is what the failed runs of --prepare on one version have shown.
-type reruns struct {
-	in    version
-	count int
-	made  map[string]fileSum // by name, the files that the command has made twice
-}
-
 // deleteRemade comes after a run that has passed, or has found the disk full. Whatever a failed run leaves after this is set aside before the next.
 func (t *target) deleteRemade(v version, before map[string]outline, passed bool) {
-	if passed {
-		t.reruns = reruns{}
-	} else if t.reruns.in != v {
-		t.reruns = reruns{in: v, made: map[string]fileSum{}}
-	}
 	var asides []extras
-	if !passed { // it may delete both files, so it keeps to what its own runs have left
+	if !passed {
 		asides = asidesOf(t.versions.path(v))
 	} else if asides = asidesOfData(t.versions.path(v), v.data); asides == nil {
 		return
@@ -52,12 +34,19 @@ func (t *target) deleteRemade(v version, before map[string]outline, passed bool)
 	maps.DeleteFunc(e.entries, func(name string, info disk.Info) bool { was, old := before[name]; return old && was == outlineOf(info) })
 	if !passed && t.policy.DeleteForeign {
 		e.remove(func(string) bool { return true })
-	} else if freed := e.deleteRemade(asides, before, passed, t.reruns.made); freed > 0 {
+	} else if freed := e.deleteRemade(asides, passed); freed > 0 {
 		t.Log.Info("deleted files that were set aside, since --prepare has made them again", "version", v, "files", freed)
-		if t.reruns.count++; t.reruns.count <= mostReruns {
-			t.Room.gaveUp(t.agent, "")
-		}
 	}
+}
+
+// leftoversAdvice tells the operator how to get back the room of a version's failed runs. It is the end of a message.
+func (t *target) leftoversAdvice(v version) string {
+	if t.policy.DeleteForeign {
+		return ""
+	}
+	path := t.versions.publicPath(v)
+	return fmt.Sprintf("; the files that failed runs have added to %s, and those set aside in %s*, may be last copies, "+
+		"so they keep their room until you delete them or give --delete-foreign", path, path+store.AsideInfix)
 }
 
 // asidesOf lists each folder of what has been set aside from a version.
@@ -84,57 +73,42 @@ func asidesOfData(path, data string) (all []extras) {
 }
 
 // deleteRemade compares the entries that a run has made with their namesakes that were set aside, and returns how many of the latter it has deleted.
-// Of two that begin alike, the shorter goes. If the run has failed and has only repeated the earlier one, both go, since the next run needs their room and makes them too.
-// It adds such a file to made, and so knows it when a third run makes it.
-func (e extras) deleteRemade(asides []extras, before map[string]outline, passed bool, made map[string]fileSum) (freed int) {
-	repeated := map[string]bool{}
-	for name, sum := range made {
-		if _, exists := e.entries[name]; exists {
-			now, ok := e.sumOf(name)
-			repeated[name] = ok && now == sum
-		}
-	}
+// If one begins with all the bytes of the other, that other goes. But a run that has passed loses nothing.
+func (e extras) deleteRemade(asides []extras, passed bool) (freed int) {
 	for _, aside := range asides {
-		remade := map[string]bool{}
+		laterOf, earlierOf := map[string]string{}, map[string]string{} // for each entry that may go, the namesake that then stays
 		for name, is := range e.entries {
 			kept := "/" + e.asideName(name)
-			was, exists := aside.entries[kept]
-			if !exists || was.Type != is.Type || was.Link != is.Link || is.Type.IsDir() || is.Type == 0 && !beginAlike(aside.Out+kept, e.Out+name, min(was.Size, is.Size)) {
+			if was, exists := aside.entries[kept]; !exists {
 				continue
-			}
-			if !passed && is.Size <= was.Size {
-				_, carried := before[name] // so the end of the earlier one may have a user's edit
-				repeated[name], remade[kept] = true, is.Size == was.Size || !carried && is.Size >= leastRemade
-				if is.Size == was.Size {
-					if sum, ok := e.sumOf(name); ok {
-						made[name] = sum
-					}
-				}
-			} else if is.Size >= was.Size {
-				remade[kept] = e.saved(name)
+			} else if !passed && is.Size <= was.Size {
+				earlierOf[name] = kept
+			} else {
+				laterOf[kept] = name
 			}
 		}
-		freed += aside.remove(func(name string) bool { return remade[name] })
+		freed += aside.removeCopies(laterOf, e)
+		e.removeCopies(earlierOf, aside)
 	}
-	e.remove(func(name string) bool { return repeated[name] })
 	return freed
 }
 
-type fileSum [sha256.Size]byte
+// removeCopies deletes each of some entries whose bytes are safe in its namesake among the others.
+func (e extras) removeCopies(namesakes map[string]string, others extras) (count int) {
+	return e.remove(func(name string) bool {
+		other, paired := namesakes[name]
+		is, has := e.entries[name], others.entries[other]
+		if !paired || is.Type.IsDir() || is.Type != has.Type || is.Link != has.Link || is.Size > has.Size {
+			return false
+		}
+		return (is.Type != 0 || beginAlike(e.Out+name, others.Out+other, is.Size)) && others.saved(other) && others.unchanged(other) && e.unchanged(name)
+	})
+}
 
-// sumOf hashes an entry, if it is a plain file that can be read.
-func (e extras) sumOf(name string) (sum fileSum, ok bool) {
-	if e.entries[name].Type != 0 {
-		return sum, false
-	}
-	f, err := openPlain(e.Out + name)
-	if err != nil {
-		return sum, false
-	}
-	defer f.Close()
-	hash := sha256.New()
-	_, err = io.Copy(hash, f)
-	return fileSum(hash.Sum(nil)), err == nil
+// unchanged reports whether an entry is still as it was listed. A comparison can take minutes.
+func (e extras) unchanged(name string) bool {
+	now, err := e.FS.Stat(e.Out + name)
+	return err == nil && now.ID == e.entries[name].ID && outlineOf(now) == outlineOf(e.entries[name])
 }
 
 // saved reports whether an entry is now safe from a power cut.
@@ -160,10 +134,10 @@ func (e extras) saved(name string) bool {
 func (e extras) remove(chosen func(name string) bool) (count int) {
 	changed := map[string]bool{}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(e.entries))) { // a folder comes after its content
-		if path := e.Out + name; chosen(name) || changed[path] {
+		if path, wanted := e.Out+name, chosen(name); wanted || changed[path] {
 			restore := e.FS.Unprotect(filepath.Dir(path))
 			if e.FS.Remove(path) == nil {
-				if changed[filepath.Dir(path)] = true; chosen(name) {
+				if changed[filepath.Dir(path)] = true; wanted {
 					count++
 				}
 			}

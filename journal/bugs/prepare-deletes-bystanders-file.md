@@ -10,4 +10,4 @@
 
 **Left.** Output that differs in each run keeps its room. `TestOutputThatDiffersInEachRunGivesBackItsRoom` is marked.
 
-**Tests.** `bystander.sh` in `agent-room-commands.txtar`, and `TestALeftoverGoesOnlyOnceItHasBeenMadeAgain`.
+**Tests.** `bystander.sh` in `agent-room-commands.txtar`, and `TestALeftoverGoesOnlyIfAnotherFileHasItsBytes`.
