@@ -101,7 +101,7 @@ type Overrides struct {
 
 	mu     sync.Mutex // held to read or change the file, or a copy's grants
 	seen   sighting   // by the last Watch that looked at everything
-	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished
+	parted disk.Info  // the table of grants of the copy in use, when partOpened last finished, or zero if it has not since Admit
 
 	watches   []*chmodwatch.Watch // the latest comes last
 	questions sync.Map            // by path, the *question of each copy whose vault states modes
@@ -164,7 +164,14 @@ func (o *Overrides) Notice(out string, withTop bool, next string) error {
 	if withTop {
 		how.only, how.lazily = o.notSharedWith(next), true
 	}
-	return c.noticeAndSave(how)
+	if err := c.noticeAndSave(how); err != nil {
+		return err
+	}
+	// Admit changes shared files in place, and the other copies' grants are right again only once those are parted. Watch may not have had its turn.
+	if o.parted == (disk.Info{}) {
+		_ = o.partOpened(c) // a failure opens nothing, and must not hold up a switch
+	}
+	return nil
 }
 
 // notSharedWith chooses the entries of one copy that are not the same file, with the same grant, in another. A switch need not look
@@ -229,6 +236,7 @@ func (o *Overrides) Admit(out, other string, foreign bool) error {
 		return err
 	}
 	_ = o.cover(c.out, c.grants.All()) // Watch reports that
+	o.parted = disk.Info{}
 	how := scrutiny{}
 	if !foreign {
 		how.only, how.lazily = o.notSharedWith(other), true

@@ -10,7 +10,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
-	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -139,18 +138,30 @@ func TestAnEditOfAnACLRuleBetweenTwoRollbacksInventsNoOverride(t *testing.T) {
 	rule := func(user int) string {
 		return fmt.Sprintf("** file-mode=640 file-acl=u:%d:r--,g::---", os.Geteuid()+user)
 	}
-	v := newLinkedVersions(t, "", 4)
-	v.rule(rule(1))
-	if got, _ := disk.OS.Access(v.inUse + "/same"); got.ACL == "" {
-		t.Skip("this disk has no access lists")
+	for name, c := range map[string]struct {
+		between func(*linkedVersions)
+		closed  bool
+	}{
+		"nothing else happens":                                   {func(*linkedVersions) {}, false},
+		"a third version is in use for a moment":                 {func(v *linkedVersions) { v.use(3) }, false},
+		"the operator closes the file too":                       {func(v *linkedVersions) { must(v.T, os.Chmod(v.copies[1]+"/same", 0o400)) }, true},
+		"the operator closes it while a third version is in use": {func(v *linkedVersions) { v.use(3); must(v.T, os.Chmod(v.copies[1]+"/same", 0o400)) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newLinkedVersions(t, "", 4)
+			v.rule(rule(1))
+			if got, _ := disk.OS.Access(v.inUse + "/same"); got.ACL == "" {
+				t.Skip("this disk has no access lists")
+			}
+			v.rule(rule(2))
+			v.use(2)
+			must(t, os.WriteFile(v.rulesPath(), []byte(rule(1)+"\n"), 0o600))
+			c.between(v)
+			v.use(1)
+			text, err := os.ReadFile(v.rulesPath())
+			if must(t, err); (string(text) != rule(1)+"\n") != c.closed || (v.file(1).Perm == 0o400) != c.closed {
+				t.Errorf("the file has mode %v, and the overrides are %q", v.file(1).Perm, text)
+			}
+		})
 	}
-	v.rule(rule(2))
-	v.use(2)
-	must(t, os.WriteFile(v.rulesPath(), []byte(rule(1)+"\n"), 0o600))
-	v.use(1)
-	text, err := os.ReadFile(v.rulesPath())
-	if must(t, err); string(text) != rule(1)+"\n" {
-		err = fmt.Errorf("the overrides are %q", text)
-	}
-	knownbug.Expect(t, "quick-rollbacks-invent-acls", err)
 }

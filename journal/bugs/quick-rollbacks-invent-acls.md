@@ -4,8 +4,12 @@
 
 **Found by.** A model tester, at 370cc5ae.
 
-**Cause.** The first rollback changes shared inodes in place, and the other versions' records learn of that only at the next look. The second finds an ACL that is neither on record nor due, and takes it for the operator's closing.
+**Cause.** The first rollback changes shared inodes in place. The agent's next look parts them from the other versions, whose records are right again only then.
+If the second rollback came first, it found an ACL that was neither on record nor due, and took it for the operator's closing.
 
-**Fix.** None yet. `Admit` could note the new access in every copy that has the inode, which needs a crash-safe write of several records. Or `weigh` could excuse what the outgoing version has on record, but a mistake there would open a file that the operator has closed. Neither was built.
+**Fix.** If that look has not come yet, a switch first parts the files of the outgoing version.
+The first try excused whatever the outgoing version had on record for the same inode. It failed when a third version was in use between the two, and was undone.
 
-**Test.** `TestAnEditOfAnACLRuleBetweenTwoRollbacksInventsNoOverride`, which is marked.
+**Cost.** A switch within five seconds of another reads the kept versions' tables of grants, and may wait for the copies that the look would have made.
+
+**Test.** `TestAnEditOfAnACLRuleBetweenTwoRollbacksInventsNoOverride`.
