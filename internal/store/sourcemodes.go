@@ -53,6 +53,8 @@ func (s *Store) listedModes() sourceMode {
 type lateModes struct {
 	modes map[string]fs.FileMode
 	took  time.Duration
+	// written means that the vault's files are not all the sealed ones, as during an upload.
+	written bool
 	// silent means that the vault has not answered. A new copy then has its top closed.
 	silent  bool
 	inPlace bool               // the copy is not new
@@ -65,7 +67,7 @@ func (late lateModes) unknown(name string) bool {
 	return late.silent || noted && mode.Perm() == 0
 }
 
-// complete reports whether the vault has answered, and nothing was denied or absent.
+// complete reports whether the vault has answered, and nothing was denied, absent or doubted.
 func (late lateModes) complete() bool {
 	for _, mode := range late.modes {
 		if mode&fs.ModeTemporary != 0 {
@@ -119,7 +121,11 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	}
 	began := time.Now()
 	modes, err := h.policy.LateModes(ctx, h.policy.KnowsOwnVault(h.out))
-	return lateModes{modes: modes, took: time.Since(began), silent: err != nil}
+	written := modes[""]&fs.ModeExclusive != 0
+	if written {
+		modes[""] &^= fs.ModeExclusive
+	}
+	return lateModes{modes: modes, took: time.Since(began), written: written, silent: err != nil}
 }
 
 // butForResized returns the answer with the last one's word on each file that is no longer the sealed one, if there was a last answer.
@@ -132,6 +138,19 @@ func (late lateModes) butForResized(last map[string]fs.FileMode) lateModes {
 			late.modes[name] = was
 		} else {
 			delete(late.modes, name)
+		}
+	}
+	return late
+}
+
+// doubting marks as temporary each closing that has come together with an upload, for as long as it lasts. It may be that of cp -a,
+// so the agent applies it, but goes on asking even after the copy has gone out of use.
+func (late lateModes) doubting(last map[string]fs.FileMode) lateModes {
+	for name, mode := range late.modes {
+		was, noted := last[name]
+		closes := was.Perm()&^mode.Perm() != 0 || !noted && name != "" // the top is noted even if it is as sealed
+		if mode.Perm() != 0 && (late.written && closes || was == mode|fs.ModeTemporary) {
+			late.modes[name] |= fs.ModeTemporary
 		}
 	}
 	return late

@@ -55,20 +55,25 @@ func TestAnOverrideClosesAFileInTheVersionsThatTheVaultsModeDoesNotReach(t *test
 
 func TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed(t *testing.T) {
 	t.Parallel()
+	later := time.Now().Add(time.Hour) // the disk's clock is not the test's
+	file := func(in string) error {
+		return errors.Join(os.Remove(in+"/0"), os.WriteFile(in+"/0", Chunks(1, "next"), 0o600), os.Chtimes(in+"/0", later, later))
+	}
+	folder := func(in string) error {
+		err := errors.Join(os.RemoveAll(in), os.Mkdir(in, 0o700))
+		for _, name := range []string{"0", "1", "2"} { // the agent would go on asking about an absent one
+			err = errors.Join(err, os.WriteFile(filepath.Join(in, name), []byte("next"), 0o644))
+		}
+		return err
+	}
 	for name, c := range map[string]struct {
-		closed string
-		upload func(in string) error // as far as cp -a gets before it sets the modes
+		closed  string
+		upload  func(in string) error // as far as cp -a gets before it sets the modes
+		restart bool
 	}{
-		"a file of the sealed size": {"in/0", func(in string) error {
-			return errors.Join(os.Remove(in+"/0"), os.WriteFile(in+"/0", Chunks(1, "next"), 0o600))
-		}},
-		"a folder that is made anew": {"in", func(in string) error {
-			err := errors.Join(os.RemoveAll(in), os.Mkdir(in, 0o700))
-			for _, name := range []string{"0", "1", "2"} { // the agent would go on asking about an absent one
-				err = errors.Join(err, os.WriteFile(filepath.Join(in, name), []byte("next"), 0o644))
-			}
-			return err
-		}},
+		"a file of the sealed size":  {"in/0", file, false},
+		"a folder that is made anew": {"in", folder, false},
+		"the agent restarts":         {"in", folder, true},
 	} {
 		runAlone(t, name, func(f *Fleet) {
 			in, flags := filepath.Join(f.Dir, DataName, "in"), sealOpenly(f, 3)
@@ -78,8 +83,16 @@ func TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed(t *testing.T) {
 				f.Fatalf("%s is closed before the upload", c.closed)
 			}
 			f.Must(c.upload(in))
-			time.Sleep(4 * time.Minute) // the agent asks at three minutes, and at six
-			f.Must(os.Chmod(in, 0o755))
+			if time.Sleep(4 * time.Minute); othersMay(f, first, c.closed) { // the agent asks at three minutes
+				f.Errorf("%s is open, though the vault may have closed it for good", c.closed)
+			}
+			if c.restart {
+				f.Peers[0].Stop()
+			}
+			if f.Must(os.Chmod(in, 0o755)); c.restart {
+				sealOpenly(f, 4)
+				keepVersions(f, flags...)
+			}
 			awaitSecondVersion(f)
 			if !othersMay(f, f.Peers[0].Out, "current", c.closed) {
 				f.Errorf("%s is closed in the new version", c.closed)
@@ -88,7 +101,26 @@ func TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed(t *testing.T) {
 			if !othersMay(f, first, c.closed) {
 				broken = errors.New("it stays closed in the version that was in use during the upload")
 			}
-			knownbug.Expect(f.T, "upload-leaves-version-closed", broken)
+			if c.restart {
+				knownbug.Expect(f.T, "upload-leaves-version-closed", broken)
+			} else {
+				f.Must(broken)
+			}
 		})
 	}
+}
+
+func TestAChmodThatCameBeforeAnUploadKeepsItsVersionClosed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		in, flags := filepath.Join(f.Dir, DataName, "in"), sealOpenly(f, 3)
+		first := keepVersions(f, flags...)
+		f.Must(os.Chmod(in, 0o700))
+		time.Sleep(4 * time.Minute)
+		f.Must(os.WriteFile(in+"/0", []byte("redacted"), 0o644))
+		time.Sleep(3 * time.Minute) // the agent asks at three minutes, at six and at nine
+		f.Must(os.Chmod(in, 0o755))
+		if awaitSecondVersion(f); othersMay(f, first, "in") {
+			f.Errorf("the folder is open again in the version that has the withdrawn file")
+		}
+	})
 }
