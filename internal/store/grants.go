@@ -36,6 +36,7 @@ type accessPlan struct {
 	withdrawn    func() map[disk.Access]func() lookalikes // see renamed.go
 	newFile      func() (disk.Access, error)              // probeNew, once
 	newFolder    func() (disk.Access, error)
+	stageListed  bool // the state folder has a default list, which took the umask's place on the stage
 	mu           sync.Mutex
 	protected    []uint64 // those that lose their write bits, because the new copy shares them
 }
@@ -67,6 +68,11 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 		return p, err
 	}
 	p.indexLast()
+	stateFolder, err := s.fs.Access(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	p.stageListed = stateFolder.DefaultACL != ""
 	p.newFile = sync.OnceValues(func() (disk.Access, error) { return p.probeNew(false) })
 	p.newFolder = sync.OnceValues(func() (disk.Access, error) { return p.probeNew(true) })
 	// Folders come first. The files follow in order of name, which suits the receipt.
@@ -320,6 +326,11 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 	}
 	if name != "" {
 		parent, _ := p.grants.Get(disk.Parent(name))
+		if p.stageListed && parent.Left.DefaultACL == "" && (folder || info.Links == 1) {
+			if staged, _ := p.newEntry(folder); have == staged { // or else it has had its access under another name
+				g.Base = p.butForStage(have, parent.Left)
+			}
+		}
 		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
 		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
 		if p.lastAt && !folder && info.Links == 1 {
@@ -336,13 +347,9 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 // It gets the Base of a new entry in its folder.
 // But a rename opens nothing: what the file was denied stays denied, by its Base if the overrides do not see to that.
 func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, error) {
-	probe := p.newFile
-	if g.Folder {
-		probe = p.newFolder
-	}
-	base, err := probe()
+	base, err := p.newEntry(g.Folder)
 	fresh := g
-	fresh.Base = base.Within(folder, g.Folder)
+	fresh.Base = p.butForStage(base, folder).Within(folder, g.Folder)
 	if fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL); err != nil || fresh == g {
 		return g, err
 	}
@@ -352,6 +359,21 @@ func (p *accessPlan) asNew(name string, g grant, folder disk.Access) (grant, err
 		fresh.Base.ACL = disk.BeyondMode(fresh.Base.ACL)
 	}
 	return fresh, nil
+}
+
+func (p *accessPlan) newEntry(folder bool) (disk.Access, error) {
+	if folder {
+		return p.newFolder()
+	}
+	return p.newFile()
+}
+
+// butForStage takes the access that an entry was made with on the stage. It puts the umask back, if only the stage has a default list and the entry's folder has none.
+func (p *accessPlan) butForStage(made, folder disk.Access) disk.Access {
+	if p.stageListed && folder.DefaultACL == "" {
+		made.Perm, made.ACL = fs.ModePerm&^umask, ""
+	}
+	return made
 }
 
 // accessTrial is in the state folder for a moment.
