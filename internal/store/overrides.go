@@ -319,7 +319,7 @@ func (o *Overrides) AskAgain(ctx context.Context, every time.Duration) (err erro
 			o.questions.CompareAndDelete(out, value) // which frees its list of files
 		} else if !q.isDue(inUse, every) {
 			continue
-		} else if late := q.askLateModes(ctx).butForResized(q.modes).doubting(q.modes); q.since.IsZero() && (late.silent || maps.Equal(late.modes, q.modes)) {
+		} else if late := q.askLateModes(ctx).butForResized(q.modes); q.since.IsZero() && (late.silent || maps.Equal(late.modes, q.modes)) {
 			q.asked, q.took = time.Now(), late.took
 			if late.silent { // the time that it took says nothing of the vault's work
 				q.took = value.(*question).took

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/sorted"
 	"mete/internal/state"
 )
@@ -39,10 +40,14 @@ func (p *accessPlan) sourceMode(name string, folder bool) fs.FileMode {
 }
 
 // listedModes returns the modes in the dataset and the policy. The result can outlive the store, and does not keep it in memory.
-func (s *Store) listedModes() sourceMode {
+// A look at a path puts a folder's closing in the policy. That is left out if an answer has it as temporary, so that a later answer can undo it.
+func (s *Store) listedModes(answer map[string]fs.FileMode) sourceMode {
 	index, files, policy := s.files.index, s.layout.Files, Policy{TopMode: s.policy.TopMode, Modes: s.policy.Modes}
 	return func(name string, folder bool) fs.FileMode {
 		if file, listed := index.Find(name); listed && files.At(file).Mode.IsDir() == folder {
+			if sealed, now := files.At(file).Mode.Perm(), answer[name]; sealed != 0 && now.IsDir() && now.Perm() != 0 && now&fs.ModeTemporary != 0 {
+				return sealed
+			}
 			return policy.withMode(files.At(file)).Mode.Perm()
 		}
 		return policy.sourceMode(name, folder)
@@ -53,8 +58,6 @@ func (s *Store) listedModes() sourceMode {
 type lateModes struct {
 	modes map[string]fs.FileMode
 	took  time.Duration
-	// written means that the vault's files are not all the sealed ones, as during an upload.
-	written bool
 	// silent means that the vault has not answered. A new copy then has its top closed.
 	silent  bool
 	inPlace bool               // the copy is not new
@@ -121,11 +124,19 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	}
 	began := time.Now()
 	modes, err := h.policy.LateModes(ctx, h.policy.KnowsOwnVault(h.out))
+	late := lateModes{modes: modes, took: time.Since(began), silent: err != nil}
 	written := modes[""]&fs.ModeExclusive != 0
 	if written {
 		modes[""] &^= fs.ModeExclusive
 	}
-	return lateModes{modes: modes, took: time.Since(began), written: written, silent: err != nil}
+	if o := h.policy.Overrides; o != nil {
+		if q, asked := o.questions.Load(h.out); asked {
+			late.doubt(q.(*question).modes, written)
+		} else if _, exists, err := disk.Stat(h.fs, h.out); !exists && err == nil { // or else the closing may be older than this process
+			late.doubt(nil, written)
+		}
+	}
+	return late
 }
 
 // butForResized returns the answer with the last one's word on each file that is no longer the sealed one, if there was a last answer.
@@ -143,17 +154,16 @@ func (late lateModes) butForResized(last map[string]fs.FileMode) lateModes {
 	return late
 }
 
-// doubting marks as temporary each closing that has come together with an upload, for as long as it lasts. It may be that of cp -a,
+// doubt marks as temporary each closing that has come together with an upload, for as long as it lasts. It may be that of cp -a,
 // so the agent applies it, but goes on asking even after the copy has gone out of use.
-func (late lateModes) doubting(last map[string]fs.FileMode) lateModes {
+func (late lateModes) doubt(last map[string]fs.FileMode, uploading bool) {
 	for name, mode := range late.modes {
 		was, noted := last[name]
 		closes := was.Perm()&^mode.Perm() != 0 || !noted && name != "" // the top is noted even if it is as sealed
-		if mode.Perm() != 0 && (late.written && closes || was == mode|fs.ModeTemporary) {
+		if mode.Perm() != 0 && (uploading && closes || was == mode|fs.ModeTemporary) {
 			late.modes[name] |= fs.ModeTemporary
 		}
 	}
-	return late
 }
 
 // settle takes the grants of a copy that is in place, or of the one that a new copy follows. It copies what it needs, as they are about to be rewritten.

@@ -13,8 +13,12 @@ import (
 
 // keepVersions starts an agent that keeps three versions, and returns the path of its first.
 func keepVersions(f *Fleet, flags ...string) string {
+	return keepVersionsOf(f, f.Peers[0].URL(), flags...)
+}
+
+func keepVersionsOf(f *Fleet, from string, flags ...string) string {
 	p := f.Peers[0]
-	p.Start("agent", p.URL(), append(flags, "--settle", "0s", "--every", "10s", "--keep", "3")...).Await(switchedEvent)
+	p.Start("agent", from, append(flags, "--settle", "0s", "--every", "10s", "--keep", "3")...).Await(switchedEvent)
 	first, err := filepath.EvalSymlinks(filepath.Join(p.Out, "current"))
 	f.Must(err)
 	return first
@@ -66,19 +70,29 @@ func TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed(t *testing.T) {
 		}
 		return err
 	}
+	top := func(in string) error {
+		return errors.Join(os.Chmod(filepath.Dir(in), 0o700), os.WriteFile(in+"/0", []byte("next"), 0o644))
+	}
 	for name, c := range map[string]struct {
-		closed  string
-		upload  func(in string) error // as far as cp -a gets before it sets the modes
-		restart bool
+		closed          string
+		upload          func(in string) error // as far as cp -a gets before it sets the modes
+		byPath          bool                  // so a look finds a folder's closing, and a job applies it
+		restart, marked bool
 	}{
-		"a file of the sealed size":  {"in/0", file, false},
-		"a folder that is made anew": {"in", folder, false},
-		"the agent restarts":         {"in", folder, true},
+		"a file of the sealed size":  {closed: "in/0", upload: file},
+		"a folder that is made anew": {closed: "in", upload: folder},
+		"a folder of a path":         {closed: "in", upload: folder, byPath: true},
+		"the top of a path":          {closed: ".", upload: top, byPath: true, marked: true},
+		"the agent restarts":         {closed: "in", upload: folder, restart: true, marked: true},
 	} {
 		runAlone(t, name, func(f *Fleet) {
 			in, flags := filepath.Join(f.Dir, DataName, "in"), sealOpenly(f, 3)
 			f.Must(os.Chmod(in, 0o755))
-			first := keepVersions(f, flags...)
+			from := f.Peers[0].URL()
+			if c.byPath {
+				from = filepath.Dir(in) + "/"
+			}
+			first := keepVersionsOf(f, from, flags...)
 			if !othersMay(f, first, c.closed) {
 				f.Fatalf("%s is closed before the upload", c.closed)
 			}
@@ -101,7 +115,7 @@ func TestAnUploadThatLooksLikeAChmodLeavesNoVersionClosed(t *testing.T) {
 			if !othersMay(f, first, c.closed) {
 				broken = errors.New("it stays closed in the version that was in use during the upload")
 			}
-			if c.restart {
+			if c.marked {
 				knownbug.Expect(f.T, "upload-leaves-version-closed", broken)
 			} else {
 				f.Must(broken)
