@@ -43,7 +43,7 @@ A callee that is itself leaving says so, and the caller goes on, to at most 512 
 | Which entries? | Only the silent ones. A node that crashed a moment ago does not look silent yet. | All, with their ages. |
 | Which heirs? | Random ones. Each restart would triple the copies, until `status` read 800 rolls of 800 entries. | The first in an order that all nodes share. After 800 bare hosts were replaced one by one, all rolls together had about 12,000 entries. |
 | Does the node forget what it has handed on? | Yes, which would spare a fleet that is stopped one by one its ghosts. But it would hide an heir that crashes. | No. |
-| What if members may lie? | Handing on. One liar could then make honest members vouch for nodes that it has invented. | Members keep their own rolls, which outlast a restart. |
+| What if members may lie? | Handing on. One liar could then make honest members vouch for nodes that it has invented. | Members keep their own rolls, which outlast a restart. Heirs have since come to take [what two members offer](bugs/lost-witnesses-hide-crash.md). |
 
 ## Mirrors and `--tolerate`
 

@@ -123,6 +123,15 @@ func (id *Identity) Is(n Node) bool {
 	return strings.HasSuffix(n.Name, "#"+instanceTag(id.access.credential.Load().chain[0], id.access.instance))
 }
 
+// FollowerName returns the name, without its tag, under which other nodes admit this one. It is empty at a member, or if they would refuse it.
+func (id *Identity) FollowerName() string {
+	if id.Self != NoMember {
+		return ""
+	}
+	n, _ := id.trusted().admit(id.access.credential.Load().chain, x509.ExtKeyUsageClientAuth, time.Now())
+	return n.Name
+}
+
 // Members is how many peers the roster has.
 func (id *Identity) Members() int { return len(id.roster.Peers) }
 

@@ -10,10 +10,10 @@ package mesh
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"net"
 	"slices"
@@ -29,7 +29,7 @@ const (
 	// The line is empty if the caller stays. If that is accepted, the caller may send its roll, which gets another.
 	goodbyeProtocol = "mete-goodbye"
 
-	witnesses  = 8   // nodes that are told a goodbye, beside the holders
+	witnesses  = 8   // nodes that are told a goodbye, beside the holders, if there is no roster
 	heirs      = 3   // nodes that are to take a roll
 	mostAsked  = 512 // nodes that are asked to take it
 	mostAtOnce = 64  // of those calls
@@ -42,14 +42,12 @@ const (
 
 var errDeparting = errors.New("the callee is leaving too")
 
-// TrustMembers has a member hand its roll to others, and take theirs, while honest reports that no member lies.
-// A liar could otherwise make honest members vouch for nodes that it has invented.
+// TrustMembers has a member hand its roll to others, and take theirs. Unless honest reports that no member lies, it takes them only as hearsay.
 func (h *Host) TrustMembers(honest func() bool) { h.enrolment.trusts.Store(&honest) }
 
-// sharesRolls reports whether this Host, under an identity, believes the whole roll of the node that has an index in the roster.
-func (h *Host) sharesRolls(id *fleet.Identity, other int) bool {
-	honest := h.enrolment.trusts.Load()
-	return id.HasSeats() || id.Self != fleet.NoMember && other != fleet.NoMember && honest != nil && (*honest)()
+// sharesRolls reports whether this Host, under an identity, is an heir and has heirs for more than goodbyes.
+func (h *Host) sharesRolls(id *fleet.Identity) bool {
+	return id.HasSeats() || id.Self != fleet.NoMember && h.enrolment.trusts.Load() != nil
 }
 
 // receipt says whether what has just been put on the roll is sure to be handed on.
@@ -77,11 +75,9 @@ func (h *Host) answerGoodbye(_ context.Context, from Remote, conn net.Conn) {
 	if !open || from.Route == Ambiguous || from.Route == Unnamed {
 		return
 	}
-	inherit := h.roll.inherit
-	if !h.sharesRolls(self.id, from.Index) {
-		if inherit = h.roll.inheritGoodbyes; from.Index != fleet.NoMember { // which must look for other heirs
-			return
-		}
+	byMember := from.Index != fleet.NoMember
+	if byMember && !h.sharesRolls(self.id) { // the caller must look for other heirs
+		return
 	}
 	if entries, err := ReadRoll(conn); err == nil {
 		for e := range entries {
@@ -89,7 +85,11 @@ func (h *Host) answerGoodbye(_ context.Context, from Remote, conn net.Conn) {
 				delete(entries, e)
 			}
 		}
-		inherit(entries, meetingOn(conn).From)
+		if self.id.HasSeats() || byMember && (*h.enrolment.trusts.Load())() {
+			h.roll.inherit(entries, meetingOn(conn).From)
+		} else {
+			h.roll.inheritDoubted(entries, from.Node, meetingOn(conn).From)
+		}
 		conn.Write([]byte{h.receipt()}) // likewise
 	}
 }
@@ -155,36 +155,44 @@ func (h *Host) leaveFleet() {
 			all = append(all, At(address))
 		}
 	}
-	h.handOn(ctx, now, secrets, all)
+	h.handOn(ctx, now, secrets, all, h.roll.lines)
 }
 
 func followsRoster(id *fleet.Identity) bool { return id.Self == fleet.NoMember && !id.HasSeats() }
 
 // sayGoodbye tells the nodes that have this one on their rolls. 'mete status' reads every roll, so one that hears it is enough.
-// Some others are told too, in case a holder misses it and the rest are then killed.
+// Some others are told too, in case a holder misses it and the rest are then killed. With a roster, those are all the members
+// of this run's seat, and are told the seat as well. One of them may have stood in as a holder of an earlier run there.
 func (h *Host) sayGoodbye(ctx context.Context, self introduction, secrets []string, holders []Target) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := sync.OnceFunc(func() { time.AfterFunc(goodbyeGrace, cancel) })
 	var calls sync.WaitGroup
-	tell := func(to Target) {
-		if h.callToLeave(ctx, self, to, secrets, func(*tls.Conn) error { return nil }) == nil {
-			heard()
-		}
+	tell := func(to Target, protocol string, words []string) {
+		calls.Go(func() {
+			if h.callToLeave(ctx, self, to, protocol, words, func(*tls.Conn) error { return nil }) == nil {
+				heard()
+			}
+		})
 	}
 	for _, to := range holders {
-		calls.Go(func() { tell(to) })
+		tell(to, goodbyeProtocol, secrets)
 	}
-	others := slices.DeleteFunc(h.candidates(ctx, self, maphash.MakeSeed()), func(to Target) bool { return slices.Contains(holders, to) })
-	for _, to := range others[:min(len(others), witnesses)] {
-		calls.Go(func() { tell(to) })
+	others := slices.DeleteFunc(h.candidates(ctx, self, self.draw(rand.Text())), func(to Target) bool { return slices.Contains(holders, to) })
+	seated := h.hadPortWithin(ageDoubt) // or else a later run may have the seat, and this one would seem to have replaced that
+	for n, to := range others {
+		if to.Peer != fleet.NoMember && seated {
+			tell(to, introduceProtocol, append([]string{self.address, h.Token()}, secrets...))
+		} else if n < witnesses {
+			tell(to, goodbyeProtocol, secrets)
+		}
 	}
 	calls.Wait()
 }
 
-// handOn offers the roll to one node after another, until enough have taken it, and reports whether any has.
+// handOn offers the lines of a roll to one node after another, until enough have taken it, and reports whether any has.
 // It makes more calls at once as they fail or hang.
-func (h *Host) handOn(ctx context.Context, self introduction, secrets []string, rest []Target) bool {
+func (h *Host) handOn(ctx context.Context, self introduction, secrets []string, rest []Target, lines func() []byte) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := sync.OnceFunc(func() { time.AfterFunc(goodbyeGrace, cancel) })
@@ -194,8 +202,8 @@ func (h *Host) handOn(ctx context.Context, self introduction, secrets []string, 
 	for running, width, taken := 0, heirs, 0; ; {
 		for ; len(rest) > 0 && running < min(width, mostAtOnce) && taken < heirs && ctx.Err() == nil; rest, running = rest[1:], running+1 {
 			go func(to Target) {
-				outcomes <- h.callToLeave(ctx, self, to, secrets, func(conn *tls.Conn) error {
-					conn.Write(h.roll.lines()) // if this fails, so does the read
+				outcomes <- h.callToLeave(ctx, self, to, goodbyeProtocol, secrets, func(conn *tls.Conn) error {
+					conn.Write(lines()) // if this fails, so does the read
 					return readReceipt(conn)
 				})
 			}(rest[0])
@@ -222,8 +230,8 @@ func (h *Host) handOn(ctx context.Context, self introduction, secrets []string, 
 // A roster's followers are too many to call the same members, and hand on nothing that could multiply.
 func (h *Host) possibleHeirs(ctx context.Context, self introduction) (all []Target) {
 	if followsRoster(self.id) {
-		return h.candidates(ctx, self, maphash.MakeSeed())
-	} else if !h.sharesRolls(self.id, self.id.Self) {
+		return h.candidates(ctx, self, rand.Text())
+	} else if !h.sharesRolls(self.id) {
 		return nil
 	} else if !self.id.HasSeats() {
 		for peer := range self.id.Members() {
@@ -251,15 +259,15 @@ func (h *Host) possibleHeirs(ctx context.Context, self introduction) (all []Targ
 	return all[:min(len(all), mostAsked)]
 }
 
-// callToLeave reveals some secrets to one node, and goes on with then if that node stays.
-func (h *Host) callToLeave(ctx context.Context, self introduction, to Target, secrets []string, then func(*tls.Conn) error) error {
-	call := NewCall(self.id, to, goodbyeProtocol)
+// callToLeave sends a line of words to one node, and goes on with then if that node stays.
+func (h *Host) callToLeave(ctx context.Context, self introduction, to Target, protocol string, words []string, then func(*tls.Conn) error) error {
+	call := NewCall(self.id, to, protocol)
 	call.job = self.job
 	return call.Request(ctx, h.dialer, h.name, func(conn *tls.Conn) error {
 		if self.id.Is(*call.Callee) {
 			return ErrSelf
 		}
-		fmt.Fprintln(conn, strings.Join(secrets, " ")) // if this fails, so does the read
+		fmt.Fprintln(conn, strings.Join(words, " ")) // if this fails, so does the read
 		if err := readReceipt(conn); err != nil {
 			return err
 		}

@@ -3,16 +3,20 @@ package mesh
 // A follower has no links while its job waits or is stuck, once it is done, or under the direct rule. So it introduces
 // itself to a few members or nodes of --join for as long as it runs. Then 'mete status' finds it, and 'mete sync' reaches it.
 // An introduction gives a liar no more than a link does: an entry in the directory, and one on the roll.
+//
+// A roster's follower draws those members from its seat. A run that replaces a crashed one thus calls the same members, which
+// see the replacement for themselves. They could not take it from other members, which may lie.
 
 import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +30,7 @@ import (
 
 const (
 	// Under introduceProtocol the caller sends a line with its address, its token, and the secrets of its earlier runs. The callee answers with one byte.
+	// A run that is leaving adds its own secret.
 	introduceProtocol = "mete-introduce"
 	accepted          = 1
 	departing         = 2 // the callee has heard the caller, but is leaving, and may have handed its roll on already
@@ -71,13 +76,17 @@ func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn)
 		return
 	}
 	run := Run{Name: from.Name, Issuer: from.Issuer}
-	if run.Address, ok = h.meet(words[0], conn.RemoteAddr().String()); !ok {
+	left, meet := len(words) > 2 && TokenOf(words[len(words)-1]) == words[1], h.meet
+	if left {
+		meet = h.Met // it has no more use for notifications
+	}
+	if run.Address, ok = meet(words[0], conn.RemoteAddr().String()); !ok {
 		return
 	}
 	if len(words) > 1 { // a run with no token could never say goodbye
 		run.Token = words[1]
 		h.roll.addGoodbyes(words[2:], conn)
-		h.roll.add(RollEntry{Run: run}, meetingOn(conn))
+		h.roll.add(RollEntry{Run: run, Left: left}, meetingOn(conn))
 	}
 	conn.Write([]byte{h.receipt()})                        // a caller that has gone needs no answer
 	if _, _, self := h.enrolment.state(); self.id == nil { // the first node of a fleet has had nobody to introduce itself to
@@ -88,13 +97,17 @@ func (h *Host) answerIntroduction(_ context.Context, from Remote, conn net.Conn)
 // Introduce keeps this follower known until ctx ends. advertise is as in StatedAddress.
 // The first rounds come sooner, since the other nodes may be starting too.
 func (h *Host) Introduce(ctx context.Context, advertise string) {
-	seed := maphash.MakeSeed() // each round picks the same nodes, or in time all would know all
+	spare := rand.Text() // each round picks the same nodes, or in time all would know all
 	for round := 0; ctx.Err() == nil; {
 		wait := time.Second / 10
 		if self, ok := h.introduction(advertise); ok {
 			earlier, _, _ := h.enrolment.state()
-			if heard := h.introduceToSome(ctx, self, seed, earlier); heard == 0 {
-				seed = maphash.MakeSeed()
+			heard := h.introduceToSome(ctx, self, self.draw(spare), earlier)
+			if heard == 0 && self.id.Members() > mostTried { // others stand in until the members of its seat return
+				heard = h.introduceToSome(ctx, self, spare, earlier)
+			}
+			if heard == 0 {
+				spare = rand.Text()
 			} else if heard == introductions || round >= quickRounds {
 				h.enrolment.told(earlier)
 			}
@@ -152,6 +165,26 @@ type introduction struct {
 	job     dataset.Hash
 }
 
+// draw returns the text that orders this node's candidates: under a roster its seat, and otherwise spare.
+// Nodes may share a certificate. So if only the callees will know the host in its address, the machine's name stands in for that.
+func (i introduction) draw(spare string) string {
+	if i.id.HasSeats() {
+		return spare
+	}
+	machine := ""
+	if strings.HasPrefix(i.address, ":") {
+		machine, _ = os.Hostname() // without it, more followers have the same holders
+	}
+	return i.id.FollowerName() + " " + machine + i.address
+}
+
+// hadPortWithin reports whether the port is open, or was a moment ago.
+func (h *Host) hadPortWithin(moment time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.ports[h.listenAddress()] != nil || time.Since(h.portClosed) < moment
+}
+
 // introduction reports false while the port is closed.
 func (h *Host) introduction(advertise string) (self introduction, ok bool) {
 	h.mu.Lock()
@@ -167,17 +200,18 @@ func (h *Host) introduction(advertise string) (self introduction, ok bool) {
 
 // candidates returns the nodes to try in one round, in order. With no roster, any node will do once those of --join have been tried,
 // so that the fleet's rolls outlast those nodes, and name them too.
-func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.Seed) []Target {
+func (h *Host) candidates(ctx context.Context, self introduction, draw string) []Target {
 	var all []Target
+	ranks := map[Target]string{}
 	addresses, _ := h.network.JoinAddresses(ctx) // the job reports a name that has none
 	for _, address := range addresses {
-		all = append(all, At(address))
+		all, ranks[At(address)] = append(all, At(address)), TokenOf(draw+" "+address)
 	}
 	for peer := range self.id.Members() {
-		all = append(all, Member(peer))
+		all, ranks[Member(peer)] = append(all, Member(peer)), TokenOf(draw+" "+self.id.Peer(peer).Name) // its index changes with the roster
 	}
 	slices.SortFunc(all, func(x, y Target) int { // members first, since status trusts their word
-		return cmp.Or(min(y.Peer, 0)-min(x.Peer, 0), cmp.Compare(maphash.Comparable(seed, x), maphash.Comparable(seed, y)))
+		return cmp.Or(min(y.Peer, 0)-min(x.Peer, 0), cmp.Compare(ranks[x], ranks[y]))
 	})
 	all = all[:min(len(all), mostTried)]
 	if !self.id.HasSeats() {
@@ -197,7 +231,7 @@ func (h *Host) candidates(ctx context.Context, self introduction, seed maphash.S
 }
 
 // introduceToSome makes one round, and returns how many nodes have accepted.
-func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maphash.Seed, earlier []string) int {
+func (h *Host) introduceToSome(ctx context.Context, self introduction, draw string, earlier []string) int {
 	select {
 	case h.enrolment.turn <- struct{}{}:
 		defer func() { <-h.enrolment.turn }()
@@ -205,7 +239,7 @@ func (h *Host) introduceToSome(ctx context.Context, self introduction, seed maph
 		return 0
 	}
 	heard, seen, mayRefer := 0, map[Target]bool{}, mostTried
-	rest := h.candidates(ctx, self, seed)
+	rest := h.candidates(ctx, self, draw)
 	for _, to := range rest {
 		seen[to] = true
 	}

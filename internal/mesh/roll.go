@@ -66,6 +66,8 @@ type RollEntry struct {
 	Run
 	Left   bool   `json:"left,omitempty"` // the Run has said goodbye since
 	Secret string `json:"secret,omitempty"`
+	// Hearsay marks a Run that the holder knows of only from members that may lie; see hearsay.go.
+	Hearsay bool `json:"hearsay,omitempty"`
 }
 
 // IsExpected reports whether the entry is the introduction of a Run that has not said goodbye.
@@ -92,7 +94,9 @@ type roll struct {
 	written time.Time
 	grown   chan struct{} // is full if there is an entry that has yet to be offered to the heirs
 
+	news      bool      // some such entry was not inherited
 	inherited time.Time // when another node last offered its own
+	offered   offers    // by members that may lie
 }
 
 // changed follows the entry of something new. The lock is held.
@@ -118,7 +122,7 @@ func (r *roll) put(e RollEntry, m Meeting) bool {
 
 // markLeft notes that an expected run has said goodbye. The entry keeps the time at which the run was last heard from. The lock is held.
 func (r *roll) markLeft(e RollEntry) {
-	r.put(RollEntry{Run: e.Run, Left: true}, r.entries[e])
+	r.put(RollEntry{Run: e.Run, Left: true, Hearsay: e.Hearsay}, r.entries[e])
 	delete(r.entries, e)
 }
 
@@ -129,6 +133,7 @@ func (r *roll) add(e RollEntry, m Meeting) {
 	if !r.put(e, m) {
 		return
 	}
+	r.news = true
 	r.changed()
 	token := TokenOf(e.Secret)
 	for old, met := range r.entries {
@@ -154,21 +159,22 @@ func (r *roll) inherit(entries map[RollEntry]time.Time, from string) {
 	for e, at := range entries {
 		// Each hop makes an entry a little younger, so one that goes to and fro between two heirs would never expire.
 		last, known := r.entries[e]
-		if (!known || at.Sub(last.At).Abs() > GoodbyeSlack) && r.put(e, Meeting{At: at, From: from}) {
+		if (!known || at.Sub(last.At).Abs() > GoodbyeSlack) && r.put(e, Meeting{At: at, From: from, inherited: true}) {
 			added = append(added, e)
 		}
 	}
 	r.expire()
-	goodbyes, latest := map[string]time.Time{}, map[Run]time.Time{} // by token, and by seat
+	goodbyes, latest := map[string]time.Time{}, map[RollEntry]time.Time{} // by token, and by seat and Hearsay
 	for e, m := range r.entries {
 		if e.Secret != "" {
 			goodbyes[TokenOf(e.Secret)] = m.At
-		} else if m.At.After(latest[e.Seat()]) {
-			latest[e.Seat()] = m.At
+		} else if seat := (RollEntry{Run: e.Seat(), Hearsay: e.Hearsay}); m.At.After(latest[seat]) {
+			latest[seat] = m.At
 		}
 	}
 	for e, m := range r.entries {
-		if e.Secret == "" && m.At.Add(ageDoubt).Before(latest[e.Seat()]) {
+		seat, until := e.Seat(), m.At.Add(ageDoubt)
+		if e.Secret == "" && (until.Before(latest[RollEntry{Run: seat}]) || until.Before(latest[RollEntry{Run: seat, Hearsay: e.Hearsay}])) {
 			delete(r.entries, e)
 		} else if e.IsExpected() && !m.At.After(goodbyes[e.Token].Add(GoodbyeSlack)) {
 			r.markLeft(e)
@@ -195,12 +201,18 @@ func worth(e RollEntry, m Meeting) time.Time {
 	return m.At.Add(-EnrolledFor)
 }
 
-// inheritGoodbyes is inherit for the roll of a node that may lie. Only a goodbye proves itself, and none may push out another entry.
-func (r *roll) inheritGoodbyes(entries map[RollEntry]time.Time, from string) {
+// inheritDoubted is inherit for the roll of a node that may lie. A follower's counts only for its goodbyes, which prove themselves,
+// and a member's for what another confirms. No such entry may push out another.
+func (r *roll) inheritDoubted(entries map[RollEntry]time.Time, caller fleet.Node, from string) {
+	if caller.Index == fleet.NoMember {
+		maps.DeleteFunc(entries, func(e RollEntry, _ time.Time) bool { return e.Secret == "" })
+	} else {
+		entries = r.offered.confirm(caller.Name, entries)
+	}
 	r.mu.Lock()
 	room := MaxDirectory/2 - len(r.entries)
 	r.mu.Unlock()
-	maps.DeleteFunc(entries, func(e RollEntry, _ time.Time) bool { return e.Secret == "" || len(entries) > room })
+	maps.DeleteFunc(entries, func(RollEntry, time.Time) bool { return len(entries) > room })
 	r.inherit(entries, from)
 }
 
@@ -261,16 +273,29 @@ func (r *roll) lines() []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.text == nil || time.Since(r.written) > textLife {
-		r.expire()
-		var text []byte
-		for e, m := range r.entries {
-			if line, _ := json.Marshal(rollLine{e, max(time.Since(m.At), 0)}); len(line) < maxRollEntry {
-				text = append(append(text, line...), '\n')
-			}
-		}
-		r.text, r.written = append(text, '\n'), time.Now()
+		r.text, r.written = r.write(true), time.Now()
 	}
 	return r.text
+}
+
+// ownLines is lines without the inherited entries.
+func (r *roll) ownLines() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.write(false)
+}
+
+// write returns the text of the roll, whole or without the inherited entries. The lock is held.
+func (r *roll) write(whole bool) (text []byte) {
+	r.expire()
+	for e, m := range r.entries {
+		if m.inherited && !whole {
+			continue
+		} else if line, _ := json.Marshal(rollLine{e, max(time.Since(m.At), 0)}); len(line) < maxRollEntry {
+			text = append(append(text, line...), '\n')
+		}
+	}
+	return append(text, '\n')
 }
 
 // ReadRoll reads the answer to a call under RollProtocol. It returns when each well-formed entry was heard, by this machine's clock.
@@ -285,7 +310,7 @@ func ReadRoll(conn io.Reader) (map[RollEntry]time.Time, error) {
 		} else if json.Unmarshal(lines.Bytes(), &l) != nil || l.Age < 0 || len(l.Secret)+len(l.Token) > maxToken {
 			continue
 		}
-		if l.Secret != "" && l.Run == (Run{}) && !l.Left || l.Secret == "" && fleet.CheckAddress(l.Address) == nil {
+		if l.Secret != "" && l.RollEntry == (RollEntry{Secret: l.Secret}) || l.Secret == "" && fleet.CheckAddress(l.Address) == nil {
 			entries[l.RollEntry] = began.Add(-l.Age)
 		}
 	}
@@ -391,6 +416,7 @@ func (h *Host) RestoreRoll(saved SavedRoll) {
 	h.roll.mu.Lock()
 	heard := h.roll.entries
 	h.roll.entries = maps.Clone(saved.Entries)
+	h.roll.news = true
 	h.roll.changed()
 	h.roll.mu.Unlock()
 	for e, m := range heard {

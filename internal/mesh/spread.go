@@ -2,6 +2,9 @@ package mesh
 
 // A node that crashes hands on nothing. So each also offers its roll to its heirs while it runs: soon after the roll has changed,
 // and now and then in case an heir has been lost. An entry is then lost only if all its holders and their heirs are lost together.
+//
+// The offer that follows a change has only what the node has heard itself. An inherited entry has just been given to three nodes, and
+// while a fleet changes, its nodes disagree on who the heirs are. If each passed that entry on at once, its copies would multiply.
 
 import (
 	"context"
@@ -20,7 +23,9 @@ const (
 // spreadRoll runs for the Host's whole life.
 func (h *Host) spreadRoll() {
 	var again <-chan time.Time
+	var due time.Time // when that fires
 	for failures := 0; ; {
+		whole := false
 		select {
 		case <-h.life.Done():
 			return
@@ -28,18 +33,35 @@ func (h *Host) spreadRoll() {
 			if backoff.Sleep(h.life, backoff.Jitter(spreadAfter)) != nil {
 				return
 			}
+			whole = again != nil && !time.Now().Before(due)
 		case <-again:
+			whole = true
 		}
-		select {
-		case <-h.roll.grown: // this offer covers it
-		default:
+		if whole {
+			again = nil
 		}
-		if again = nil; !h.offerRoll() {
-			again, failures = time.After(backoff.Jitter(backoff.Doubled(spreadAfter, reintroduceEvery, failures))), failures+1
+		var wait time.Duration
+		if !h.offerRoll(whole) {
+			wait, failures = backoff.Jitter(backoff.Doubled(spreadAfter, reintroduceEvery, failures)), failures+1
 		} else if failures = 0; len(h.roll.addresses()) > 0 {
-			again = time.After(backoff.Jitter(h.roll.spreadGap()))
+			wait = backoff.Jitter(h.roll.spreadGap())
+		}
+		if wait > 0 && (again == nil || wait < time.Until(due)) {
+			again, due = time.After(wait), time.Now().Add(wait)
 		}
 	}
+}
+
+// takeNews begins an offer, which covers the changes so far. It reports whether the node has heard any of them itself.
+func (r *roll) takeNews() (news bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-r.grown:
+	default:
+	}
+	news, r.news = r.news, false
+	return news
 }
 
 func (r *roll) spreadGap() time.Duration {
@@ -52,15 +74,21 @@ func (r *roll) spreadGap() time.Duration {
 }
 
 // offerRoll reports false if the roll has yet to reach an heir.
-func (h *Host) offerRoll() bool {
+func (h *Host) offerRoll(whole bool) bool {
 	self, open := h.introduction("")
-	if h.enrolment.leaving.Load() || h.RollVersion() == "" {
+	news, lines := h.roll.takeNews(), h.roll.ownLines
+	switch {
+	case h.enrolment.leaving.Load() || h.RollVersion() == "":
 		return true
-	} else if !open {
+	case !open:
 		return false
+	case whole || followsRoster(self.id): // the members have yet to hear the goodbyes that a follower has inherited
+		lines = h.roll.lines
+	case !news:
+		return true
 	}
 	ctx, cancel := context.WithTimeout(h.life, introduceTimeout)
 	defer cancel()
 	all := h.possibleHeirs(ctx, self)
-	return len(all) == 0 || h.handOn(ctx, self, nil, all[:min(len(all), mostAtOnce)])
+	return len(all) == 0 || h.handOn(ctx, self, nil, all[:min(len(all), mostAtOnce)], lines)
 }

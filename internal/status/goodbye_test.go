@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -66,15 +67,41 @@ func holds(h *mesh.Host, token string) bool {
 	return false
 }
 
+// met is holds for a Host that the run has itself called.
+func met(h *mesh.Host, token string) bool {
+	for e := range h.SaveRoll().Entries {
+		if e.Token == token && e.IsExpected() && !e.Hearsay {
+			return true
+		}
+	}
+	return false
+}
+
+// trust tells the members whether all of them are honest, as their agents would.
+func (c *town) trust(honest bool) {
+	for _, m := range c.members {
+		m.TrustMembers(func() bool { return honest })
+	}
+}
+
+// restart replaces a member with one that has an empty disk.
+func (c *town) restart(member int, honest bool) *mesh.Host {
+	c.members[member].Close()
+	c.members[member] = c.member(c.roster.Peers[member].Name)
+	c.members[member].TrustMembers(func() bool { return honest })
+	return c.members[member]
+}
+
 func TestACrashedNodeStaysDownWhileAllThatKnewItCrashInTurn(t *testing.T) {
-	for _, members := range []int{0, 12} {
-		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			inTown(t, members, func(c *town) {
+	for name, row := range map[string]struct {
+		members int
+		honest  bool
+	}{"no roster": {0, true}, "honest members": {12, true}, "members that may lie": {12, false}} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, row.members, func(c *town) {
 				const nodes = 12
-				hosts := c.members
-				for _, m := range hosts {
-					m.TrustMembers(func() bool { return true })
-				}
+				hosts, members := c.members, row.members
+				c.trust(row.honest)
 				followers := c.followers(nodes+1-members, time.Second)
 				crashed := followers[nodes-members]
 				if crashed.Close(); members == 0 {
@@ -91,14 +118,45 @@ func TestACrashedNodeStaysDownWhileAllThatKnewItCrashInTurn(t *testing.T) {
 						acquaint(hosts[i], nodes)
 						c.introduce(hosts[i])
 					} else {
-						hosts[i] = c.member(c.roster.Peers[i].Name)
-						hosts[i].TrustMembers(func() bool { return true })
+						c.restart(i, row.honest)
 					}
 				}
 				c.expect(c.watcher(), Standings{Current: nodes, Down: 1})
 			})
 		})
 	}
+}
+
+// Each node knows only the next, so no two agree on who the heirs are.
+func TestAnInheritedEntryIsNotPassedOnAtOnce(t *testing.T) {
+	inTown(t, 0, func(c *town) {
+		var hosts []*mesh.Host
+		for i := range 4 {
+			name := fmt.Sprint("n", i)
+			hosts = append(hosts, c.host(name, must(c.access(name).Identity(c.roster, nil))))
+			hosts[i].Met(fmt.Sprintf("n%d:1", i+1), "")
+		}
+		entry := mesh.RollEntry{Run: mesh.Run{Name: "crashed#1", Address: "crashed:1", Token: "crashed"}}
+		hosts[0].RestoreRoll(mesh.SavedRoll{Entries: map[mesh.RollEntry]mesh.Meeting{entry: {At: time.Now()}}})
+		time.Sleep(5 * time.Minute)
+		if !holds(hosts[1], "crashed") || holds(hosts[2], "crashed") {
+			c.Errorf("the heir has it: %v; the heir's heir: %v", holds(hosts[1], "crashed"), holds(hosts[2], "crashed"))
+		}
+		if time.Sleep(30 * time.Minute); !holds(hosts[3], "crashed") {
+			c.Error("it is never passed on")
+		}
+	})
+}
+
+func TestARunThatGaveUpItsPortReplacesNoLaterOneAsItLeaves(t *testing.T) {
+	inTown(t, 12, func(c *town) {
+		first := c.followers(1, time.Second)[0]
+		must(0, first.Stay(nil))
+		c.followers(1, time.Second)[0].Close()
+		time.Sleep(time.Minute)
+		first.Leave()
+		c.expect(c.watcher(), Standings{Current: 12, Down: 1})
+	})
 }
 
 func TestAReplacedRunStaysReplacedWhenItsSuccessorLeaves(t *testing.T) {
@@ -109,9 +167,7 @@ func TestAReplacedRunStaysReplacedWhenItsSuccessorLeaves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inTown(t, row.members, func(c *town) {
 				c.report.Job.Byzantine = !row.honest
-				for _, m := range c.members {
-					m.TrustMembers(func() bool { return row.honest })
-				}
+				c.trust(row.honest)
 				const nodes, kept = 16, 12
 				hosts := c.followers(nodes, time.Second)
 				for i := range hosts {
@@ -241,9 +297,12 @@ func TestAMemberTakesOnlyGoodbyesFromAFollower(t *testing.T) {
 	})
 }
 
-func TestMembersHandTheirRollsOnOnlyIfNoneMayLie(t *testing.T) {
-	for _, honest := range []bool{true, false} {
-		t.Run(fmt.Sprint("honest ", honest), func(t *testing.T) {
+func TestAnHeirTakesOneMembersWordOnlyIfNoneMayLie(t *testing.T) {
+	for _, row := range []struct {
+		honest            bool
+		offering, entries int
+	}{{true, 4, 1}, {true, 1, 1}, {false, 1, 0}, {false, 2, 1}} {
+		t.Run(fmt.Sprintf("%+v", row), func(t *testing.T) {
 			inTown(t, 5, func(c *town) {
 				c.followers(1, time.Second)[0].Close()
 				var heir *mesh.Host
@@ -251,14 +310,22 @@ func TestMembersHandTheirRollsOnOnlyIfNoneMayLie(t *testing.T) {
 					if m.RollVersion() == "" {
 						heir = m
 					}
-					m.TrustMembers(func() bool { return honest || m != heir })
+					m.TrustMembers(func() bool { return row.honest || m != heir })
 				}
-				for _, m := range c.members {
-					if m != heir {
-						m.Leave()
+				holders := slices.DeleteFunc(slices.Clone(c.members), func(m *mesh.Host) bool { return m == heir })
+				for _, m := range holders[row.offering:] {
+					m.Close()
+				}
+				for _, m := range holders[:row.offering] {
+					m.Leave()
+				}
+				entries := heir.SaveRoll().Entries
+				for e := range entries {
+					if e.Hearsay == row.honest {
+						c.Errorf("the member that stays has the entry %+v", e)
 					}
 				}
-				if entries := heir.SaveRoll().Entries; len(entries) != int(oneIf(honest)) {
+				if len(entries) != row.entries {
 					c.Errorf("the member that stays has the roll %v", entries)
 				}
 			})
@@ -310,20 +377,97 @@ func TestANodeThatCannotSayGoodbyeCountsOnlyWhileItAnswers(t *testing.T) {
 }
 
 func TestAReplacedRunStaysReplacedThoughAllItsSuccessorsHoldersMayLie(t *testing.T) {
-	inTown(t, 12, func(c *town) {
-		c.report.Job.MayLie = 4
-		for i, crashed := range c.followers(16, time.Second) { // it shows for most of them
-			crashed.Close()
-			name := fmt.Sprint("f", i)
-			next := c.host(name, must(c.access(name).Identity(c.roster, nil)))
-			c.introduce(next)
-			next.Leave()
-			next.Close()
-		}
-		var broken error
-		if c.watcher().Refresh(c.Context()).Nodes.Down > 0 {
-			broken = errors.New("status counts runs that were replaced as down")
-		}
-		knownbug.Expect(c, "replaced-run-returns-as-ghost", broken)
-	})
+	for name, row := range map[string]struct {
+		members, liars int
+		holdersAway    bool // for as long as the successor runs
+		bug            string
+	}{
+		"four may lie":                             {12, 4, false, ""},
+		"more may lie than hear of its exit":       {41, 20, false, ""},
+		"four may lie, and the holders are away":   {12, 4, true, ""},
+		"twenty may lie, and the holders are away": {41, 20, true, "replaced-run-returns-as-ghost"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, row.members, func(c *town) {
+				c.report.Job.MayLie = row.liars
+				c.trust(false)
+				for i, crashed := range c.followers(16, time.Second) {
+					crashed.Close()
+					if i == 8 {
+						time.Sleep(3 * time.Minute) // in which the heirs hear of the rest
+					}
+					away := map[int]mesh.SavedRoll{}
+					for n, m := range c.members {
+						if row.holdersAway && met(m, crashed.Token()) {
+							away[n] = m.SaveRoll()
+							m.Close()
+						}
+					}
+					name := fmt.Sprint("f", i)
+					next := c.host(name, must(c.access(name).Identity(c.roster, nil)))
+					c.introduce(next)
+					next.Leave()
+					next.Close()
+					for n, roll := range away {
+						c.restart(n, false).RestoreRoll(roll)
+					}
+				}
+				var broken error
+				if v := c.watcher().Refresh(c.Context()); v.Nodes != (Standings{Current: row.members}) {
+					broken = fmt.Errorf("status says %s", v.Nodes.text())
+				}
+				if row.bug != "" {
+					knownbug.Expect(c, "replaced-run-returns-as-ghost", broken)
+				} else if broken != nil {
+					c.Error(broken)
+				}
+			})
+		})
+	}
+}
+
+// Each liar offers its roll to the honest members, and shows it to status.
+func TestLiarsGainNothingByHandingOnTheirRolls(t *testing.T) {
+	for name, row := range map[string]struct {
+		liars int
+		lie   func(victim mesh.Run) mesh.RollEntry
+		want  Standings
+	}{
+		"one invents a node": {1, func(victim mesh.Run) mesh.RollEntry {
+			return mesh.RollEntry{Run: mesh.Run{Name: "ghost#1", Issuer: victim.Issuer, Address: "ghost:1", Token: "ghost"}}
+		}, Standings{Current: 8, Behind: 1, Down: 1}},
+		"three invent a successor that has left": {3, func(victim mesh.Run) mesh.RollEntry {
+			victim.Name, victim.Token = "f0#later", "later"
+			return mesh.RollEntry{Run: victim, Left: true}
+		}, Standings{Current: 9, Down: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, 9, func(c *town) {
+				c.report.Job.MayLie = row.liars
+				c.trust(false)
+				crashed := c.followers(1, time.Second)[0]
+				crashed.Close()
+				var victim mesh.Run
+				var liars []*mesh.Host
+				for _, m := range c.members {
+					if !met(m, crashed.Token()) {
+						liars = append(liars, m)
+					}
+					for e := range m.SaveRoll().Entries {
+						victim = e.Run
+					}
+				}
+				for range 3 {
+					time.Sleep(5 * time.Minute)
+					for _, liar := range liars[:row.liars] {
+						lie, now := row.lie(victim), mesh.Meeting{At: time.Now()}
+						copied := lie
+						copied.Hearsay = true
+						liar.RestoreRoll(mesh.SavedRoll{Entries: map[mesh.RollEntry]mesh.Meeting{lie: now, copied: now}})
+					}
+				}
+				c.expect(c.watcher(), row.want)
+			})
+		})
+	}
 }

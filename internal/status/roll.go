@@ -77,26 +77,26 @@ func (w *Watcher) readRoll(q question, p *peerRecord) (addresses []string) {
 // A sighting sums up what is known of one run.
 type sighting struct {
 	at      time.Time // when it was last heard from
-	holders []int     // the records whose rolls expect it
+	holders []int     // the records whose rolls expect it, each once
 }
 
-// seats has, for each seat and each holder of a roll, when that last heard from a run in the seat. The run may have left since.
-type seats map[mesh.Run]map[int]time.Time
+// A testimony has, for each run or seat and each holder of a roll, when that last heard of it. The run may have left since.
+type testimony map[mesh.Run]map[int]time.Time
 
-func (s seats) note(run mesh.Run, holder int, at time.Time) {
-	if seat := run.Seat(); s[seat] == nil {
-		s[seat] = map[int]time.Time{holder: at}
-	} else if at.After(s[seat][holder]) {
-		s[seat][holder] = at
+func (t testimony) note(of mesh.Run, holder int, at time.Time) {
+	if t[of] == nil {
+		t[of] = map[int]time.Time{holder: at}
+	} else if at.After(t[of][holder]) {
+		t[of][holder] = at
 	}
 }
 
-// vouched returns the latest time at which each seat was held, by the word of more holders than may lie.
-func (s seats) vouched(liars int) map[mesh.Run]time.Time {
+// vouched returns the latest time at which each was heard of, by the word of more holders than may lie.
+func (t testimony) vouched(liars int) map[mesh.Run]time.Time {
 	latest := map[mesh.Run]time.Time{}
-	for seat, heard := range s {
+	for of, heard := range t {
 		if len(heard) > liars {
-			latest[seat] = slices.SortedFunc(maps.Values(heard), time.Time.Compare)[len(heard)-1-liars]
+			latest[of] = slices.SortedFunc(maps.Values(heard), time.Time.Compare)[len(heard)-1-liars]
 		}
 	}
 	return latest
@@ -161,9 +161,22 @@ func (w *Watcher) answering() map[string]peerRecord {
 	return byName
 }
 
-// sightings merges all the rolls with the answers, and notes the goodbyes. The lock is held.
-func (w *Watcher) sightings() (map[mesh.Run]sighting, seats) {
-	runs, taken := map[mesh.Run]sighting{}, seats{}
+// standingHearsay returns what holders have only been told, but for the runs whose seats two rolls give to later runs.
+// Two members are enough to start hearsay, and so to end it. named is what all the rolls say of each run.
+func standingHearsay(hearsay, named testimony) testimony {
+	heard, last := named.vouched(1), map[mesh.Run]time.Time{}
+	for run, at := range heard {
+		if at.After(last[run.Seat()]) {
+			last[run.Seat()] = at
+		}
+	}
+	maps.DeleteFunc(hearsay, func(run mesh.Run, _ map[int]time.Time) bool { return heard[run].Before(last[run.Seat()]) })
+	return hearsay
+}
+
+// sightings merges all the rolls with the answers, and notes the goodbyes. It also returns who has met a run in each seat. The lock is held.
+func (w *Watcher) sightings() (map[mesh.Run]sighting, testimony) {
+	runs, taken, hearsay, named := map[mesh.Run]sighting{}, testimony{}, testimony{}, testimony{}
 	goodbyes, left := map[string]time.Time{}, map[mesh.Run]time.Time{}
 	expired := func(at time.Time) bool { return time.Since(at) > mesh.EnrolledFor && w.checks == nil }
 	see := func(run mesh.Run, at time.Time, holder ...int) {
@@ -171,20 +184,31 @@ func (w *Watcher) sightings() (map[mesh.Run]sighting, seats) {
 		if at.After(s.at) {
 			s.at = at
 		}
-		runs[run] = sighting{s.at, append(s.holders, holder...)}
+		if len(holder) > 0 && !slices.Contains(s.holders, holder[0]) {
+			s.holders = append(s.holders, holder[0])
+		}
+		runs[run] = s
 	}
 	merge := func(holder int, held heldRoll) {
 		for e, at := range held.entries {
 			if expired(at) {
 				continue
-			} else if e.Secret == "" {
-				if taken.note(e.Run, holder, at); !e.Left {
-					see(e.Run, at, holder)
-				} else if at.After(left[e.Run]) {
-					left[e.Run] = at
+			} else if e.Secret != "" {
+				if token := mesh.TokenOf(e.Secret); at.After(goodbyes[token]) {
+					goodbyes[token] = at
 				}
-			} else if token := mesh.TokenOf(e.Secret); at.After(goodbyes[token]) {
-				goodbyes[token] = at
+				continue
+			}
+			if named.note(e.Run, holder, at); !e.Hearsay {
+				taken.note(e.Seat(), holder, at)
+			}
+			switch {
+			case e.IsExpected() && e.Hearsay:
+				hearsay.note(e.Run, holder, at)
+			case e.IsExpected():
+				see(e.Run, at, holder)
+			case at.After(left[e.Run]):
+				left[e.Run] = at
 			}
 		}
 	}
@@ -193,6 +217,11 @@ func (w *Watcher) sightings() (map[mesh.Run]sighting, seats) {
 	}
 	for _, f := range w.followers {
 		merge(len(w.peers), f.roll)
+	}
+	for run, heard := range standingHearsay(hearsay, named) {
+		for holder, at := range heard {
+			see(run, at, holder)
+		}
 	}
 	for name, r := range w.roll.answers {
 		f := w.followers[r.address]
