@@ -133,6 +133,15 @@ func (h *Host) leaveFleet() {
 	case <-ctx.Done():
 	}
 	earlier, holders, self := h.enrolment.state()
+	now, open := h.introduction("")
+	if !open {
+		now = self
+	}
+	if now.id != nil {
+		soon, stop := context.WithTimeout(ctx, goodbyeTimeout/3)
+		earlier = h.endedRuns(soon, now)
+		stop()
+	}
 	secrets := append(earlier, h.enrolment.secret)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -141,10 +150,6 @@ func (h *Host) leaveFleet() {
 			h.roll.add(RollEntry{Secret: secret}, Meeting{At: time.Now()})
 		}
 		calls.Go(func() { h.sayGoodbye(ctx, self, secrets, holders) })
-	}
-	now, open := h.introduction("")
-	if !open {
-		now = self
 	}
 	if now.id == nil || h.RollVersion() == "" {
 		return

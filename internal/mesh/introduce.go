@@ -101,7 +101,7 @@ func (h *Host) Introduce(ctx context.Context, advertise string) {
 	for round := 0; ctx.Err() == nil; {
 		wait := time.Second / 10
 		if self, ok := h.introduction(advertise); ok {
-			earlier, _, _ := h.enrolment.state()
+			earlier := h.endedRuns(ctx, self)
 			heard := h.introduceToSome(ctx, self, self.draw(spare), earlier)
 			if heard == 0 && self.id.Members() > mostTried { // others stand in until the members of its seat return
 				heard = h.introduceToSome(ctx, self, spare, earlier)
@@ -288,6 +288,7 @@ func (h *Host) introduceTo(ctx context.Context, self introduction, to Target, ea
 			outcome.referrals, err = readReferrals(conn)
 			return err
 		}
+		h.enrolment.locate(self.address, conn)
 		h.enrolment.sentTo(to, self) // the callee may have heard it, even if its answer is lost
 		if outcome.accepted = err == nil && answer[0] != departing; outcome.accepted && call.Callee.Index == fleet.NoMember {
 			h.meet(to.Address, to.Address)

@@ -337,14 +337,19 @@ type enrolment struct {
 	leaving atomic.Bool
 	leave   sync.Once
 	trusts  atomic.Pointer[func() bool] // see TrustMembers
+	located atomic.Pointer[func()]      // see OnLocated
 
 	mu      sync.Mutex
 	earlier []string // the secrets of earlier runs, until enough nodes have been told them
-	self    introduction
-	holders []Target // that were sent an introduction, the latest first. Members are numbered by the roster of self
+	// addresses has this run's, and those of the earlier runs that have yet to be called, by secret. See earlier.go.
+	addresses map[string]string
+	self      introduction
+	holders   []Target // that were sent an introduction, the latest first. Members are numbered by the roster of self
 }
 
-func (e *enrolment) init() { e.secret, e.turn = rand.Text(), make(chan struct{}, 1) }
+func (e *enrolment) init() {
+	e.secret, e.turn, e.addresses = rand.Text(), make(chan struct{}, 1), map[string]string{}
+}
 
 // Token returns that of this Host's Run.
 func (h *Host) Token() string { return TokenOf(h.enrolment.secret) }
@@ -375,7 +380,7 @@ func renumber(targets []Target, from, to *fleet.Identity) (kept []Target) {
 	return kept
 }
 
-// told notes that enough nodes have the goodbyes of these earlier runs.
+// told notes that these earlier runs need no more goodbyes.
 func (e *enrolment) told(secrets []string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -393,6 +398,8 @@ type SavedRoll struct {
 	Entries map[RollEntry]Meeting
 	Secrets []string // of the runs for which nobody may have said goodbye, the latest last
 	Holders []string // the addresses of the nodes that have those runs on their rolls, if the fleet has no roster
+
+	Addresses map[string]string // at which some of those runs may still answer, by secret
 }
 
 // SaveRoll returns what a later process is to give RestoreRoll.
@@ -405,10 +412,13 @@ func (h *Host) SaveRoll() SavedRoll {
 		}
 	}
 	slices.Sort(addresses)
+	h.enrolment.mu.Lock()
+	bySecret := maps.Clone(h.enrolment.addresses)
+	h.enrolment.mu.Unlock()
 	h.roll.mu.Lock()
 	defer h.roll.mu.Unlock()
 	h.roll.expire()
-	return SavedRoll{maps.Clone(h.roll.entries), append(earlier, h.enrolment.secret), addresses}
+	return SavedRoll{maps.Clone(h.roll.entries), append(earlier, h.enrolment.secret), addresses, bySecret}
 }
 
 // RestoreRoll adds the roll of an earlier process, and has the next introductions say goodbye for that process.
@@ -427,6 +437,11 @@ func (h *Host) RestoreRoll(saved SavedRoll) {
 	defer e.mu.Unlock()
 	earlier := slices.DeleteFunc(slices.Clone(saved.Secrets), func(s string) bool { return s == e.secret })
 	e.earlier = earlier[max(len(earlier)-maxSecrets+1, 0):]
+	for _, secret := range e.earlier {
+		if address := saved.Addresses[secret]; address != "" {
+			e.addresses[secret] = address
+		}
+	}
 	for _, address := range saved.Holders {
 		if !slices.Contains(e.holders, At(address)) {
 			e.holders = append(e.holders, At(address))

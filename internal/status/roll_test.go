@@ -174,6 +174,39 @@ func TestAnEarlierRunStaysReplacedWhenTheNodeOfJoinIsLost(t *testing.T) {
 	})
 }
 
+func TestACopyOfAFolderReplacesOnlyARunThatHasEnded(t *testing.T) {
+	for name, row := range map[string]struct {
+		members      int
+		moved, brief bool
+		want         Standings
+	}{
+		"no roster":               {0, false, false, Standings{Current: 3, Down: 1}},
+		"a roster":                {3, false, false, Standings{Current: 6, Down: 1}},
+		"the copy leaves at once": {0, false, true, Standings{Current: 2, Down: 1}},
+		"the folder has moved":    {3, true, false, Standings{Current: 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, row.members, func(c *town) {
+				original := c.followers(3, time.Second)[2]
+				saved := original.SaveRoll()
+				saved.Entries = map[mesh.RollEntry]mesh.Meeting{{Secret: "other"}: {At: time.Now()}} // which the copy has to hand on
+				if row.moved {
+					original.Close()
+				}
+				copied := c.host("copy", must(c.access("copy").Identity(c.roster, nil)))
+				if copied.RestoreRoll(saved); row.brief {
+					copied.Leave()
+					copied.Close()
+				} else {
+					c.introduce(copied)
+				}
+				original.Close()
+				c.expect(c.watcher(), row.want)
+			})
+		})
+	}
+}
+
 // introduce lets a Host make its first few rounds.
 func (c *town) introduce(h *mesh.Host) {
 	ctx, stop := context.WithTimeout(c.Context(), 5*time.Second)
