@@ -20,7 +20,7 @@ func (a *agent) readAhead() (end func()) {
 	if a.Checks == nil || v == (version{}) || !a.mayLink(v, version{}) {
 		return func() {}
 	}
-	root := a.versions.path(v)
+	root := a.versions.located(v)
 	return a.Checks.ReadAhead(disk.OS, root, func(largest int64) iter.Seq2[dataset.File, bool] {
 		return store.SharedFiles(root, largest, readback.LeastAhead)
 	})

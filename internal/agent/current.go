@@ -168,7 +168,7 @@ func (s *versions) followLocked() (record, error) {
 	} else if err := s.closeAsLast(current); err != nil {
 		return r, err
 	}
-	if restored(s.link()) && restored(currentName.In(state.Dir(s.locked()))) && s.leadsTo(current) { // a backup has read one before a switch and one after
+	if restored(s.inFolder(Current)) && restored(currentName.In(state.Dir(s.pin.Name))) && s.leadsTo(current) { // a backup has read one before a switch and one after
 		r.Chosen = choice{Version: current.String()}
 	}
 	return s.noteMove(r, current), nil

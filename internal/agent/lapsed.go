@@ -16,7 +16,7 @@ import (
 
 // runsElsewhere reports whether another machine's hook is on record as running.
 func (s *versions) runsElsewhere() bool {
-	dir := state.Dir(s.locked())
+	dir := state.Dir(s.pin.Name)
 	if disk.Local(dir) {
 		return false
 	}

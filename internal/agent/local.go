@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -81,7 +82,8 @@ func (a *agent) trip(from, to version) (*carry.Trip, error) {
 		}
 		return false
 	}
-	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken),
+	ready, _ := disk.OS.Stat(a.versions.inFolder(filepath.Join(releasesDir, a.versions.labelOf(to).Release.Name+".json")))
+	return &carry.Trip{FS: disk.OS, From: root, To: now.root, Names: slices.DeleteFunc(names, taken), Offered: ready.Modified,
 		Shown: a.versions.turnOf(to) > 0 || a.lostLocal(from), Released: releasedIn(now.files), Skipped: skipped}, nil
 }
 

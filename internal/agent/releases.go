@@ -109,7 +109,7 @@ func (s *versions) checkNameFree(name string) error {
 	if name == "" || s.folderOf(name) != (version{}) {
 		return nil
 	}
-	path := filepath.Join(s.dir, releasesDir, name)
+	path := s.inFolder(filepath.Join(releasesDir, name))
 	if gone(path) {
 		path += ".json"
 		var note readyNote

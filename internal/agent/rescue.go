@@ -118,7 +118,7 @@ func largestFiles(outline *depot.Outline, most int) (largest []entry) {
 func (h *hook) rescue(v version) bool {
 	h.open.mu.Lock()
 	defer h.open.mu.Unlock()
-	root := h.versions.path(v)
+	root := h.versions.located(v)
 	folder := rescuedFolder.In(state.Dir(root))
 	if h.open.in == v && !gone(root) && h.versions.checkClaim() == nil {
 		for e, f := range h.open.files {
@@ -161,7 +161,7 @@ func copyOpen(from *os.File, folder, name string) error {
 
 // restoreRescued puts back what was rescued from a version. It comes before a job there, which fetches whatever this could not mend.
 func (a *agent) restoreRescued(ctx context.Context, v version, p depot.Policy) {
-	h, root := a.hook, a.versions.path(v)
+	h, root := a.hook, a.versions.located(v)
 	folder := rescuedFolder.In(state.Dir(root))
 	if gone(folder) {
 		return

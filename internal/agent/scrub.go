@@ -57,7 +57,7 @@ func (e entry) wrongIn(root string) bool {
 
 // firstWrong returns the first of some entries that a version lacks. Those that the hook may have consumed do not count.
 func (a *agent) firstWrong(v version, entries []entry) (entry, bool) {
-	root := a.versions.path(v)
+	root := a.versions.located(v)
 	if gone(root) && len(entries) > 0 {
 		single := entries[0].name == ""
 		return entries[0], !single || !a.hook.took(v)
@@ -75,7 +75,7 @@ type lookout struct {
 
 // look keeps the verdict on a version in step with its entries.
 func (l *lookout) look(a *agent, v version) {
-	d, root := a.versions.verdicts.of(v), a.versions.path(v)
+	d, root := a.versions.verdicts.of(v), a.versions.located(v)
 	if d.health == rotten || d.health == misshapen && a.worksOn(v) {
 		return
 	}
@@ -167,7 +167,7 @@ func (a *agent) scrub(ctx context.Context, v version, paced bool) error {
 
 // readBack returns replica.ErrDamaged unless a version has all the entries and bytes on its record.
 func (a *agent) readBack(ctx context.Context, v version, paced bool) (sample []entry, err error) {
-	root := a.versions.path(v)
+	root := a.versions.located(v)
 	r, err := replica.Open(root)
 	if disk.Missing(err) || err == nil && !r.Published() {
 		return nil, fmt.Errorf("%s: %w", root, replica.ErrDamaged)

@@ -34,6 +34,8 @@ type Trip struct {
 	Names    []string
 	// Shown says that To has been in use, or that From has been emptied. The copies in To may then be the last, so none is deleted.
 	Shown bool
+	// Offered is when To was first offered for use, by the disk's clock, or 0. Release e4c7020e had made its copies by then.
+	Offered int64
 	// Released reports whether a folder is part of the release in To.
 	Released func(name string) bool
 	// Skipped is told of each file that this user may not read. It may be called from several goroutines.

@@ -237,8 +237,16 @@ func TestTheCopiesOfReleaseE4c7020eAreCaughtUp(t *testing.T) {
 	for path, text := range map[string]string{older + "/a.idx": "later", newer + "/a.idx": "first", older + "/b.idx": "later", newer + "/b.idx": "built", note: "-"} {
 		n.write(path, text)
 	}
-	n.must(errors.Join(n.SetTime(note, 2e9), n.SetTime(newer+"/b.idx", 3e9), n.switchAndPrune(nil)))
-	if got := n.contents(newer); got["/a.idx"] != "later" || got["/b.idx"] != "built" {
+	n.must(errors.Join(n.SetTime(note, 2e9), n.SetTime(newer+"/b.idx", 3e9)))
+	offered, err := n.Stat(newer + "/a.idx")
+	n.write(older+"/c.idx", "later")
+	n.write(newer+"/c.idx", "first")
+	n.write(newer+"/c.idx", "moved") // with an old mtime, and a later change time
+	trip := n.trip()
+	trip.Offered = offered.Changed
+	_, failure := trip.CatchUp()
+	n.must(errors.Join(err, failure))
+	if got := n.contents(newer); got["/a.idx"] != "later" || got["/b.idx"] != "built" || got["/c.idx"] != "moved" {
 		t.Errorf("the new version has %v", got)
 	}
 }

@@ -117,11 +117,13 @@ func readRecord(folder state.Folder) (record, error) {
 	return r, err
 }
 
-// adoptEarlierCopies adds to an empty record the copies that release e4c7020e has made. Those that were written later have a later time.
+// adoptEarlierCopies adds to an empty record the copies that release e4c7020e has made. That kept no list of them,
+// so a file counts only if nobody has touched it since To was offered, or if its bytes are the original's.
 func (t Trip) adoptEarlierCopies(folder state.Folder, r record) {
 	began, err := folder.FS.Stat(folder.Path(startNote))
 	for i := 0; i < len(t.Names) && err == nil && r.From == ""; i++ {
-		if info, err := t.FS.Stat(t.To + t.Names[i]); err == nil && info.Modified <= began.Modified {
+		if info, err := t.FS.Stat(t.To + t.Names[i]); err == nil && info.Modified <= began.Modified &&
+			(info.Changed <= t.Offered || sameBytes(t.FS, t.To+t.Names[i], t.From+t.Names[i])) {
 			if sum, err := sumOf(t.FS, t.To+t.Names[i]); err == nil {
 				r.Files[t.Names[i]] = file{From: filepath.Base(t.From), Sum: sum, Copy: stampOf(info)}
 			}

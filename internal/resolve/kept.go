@@ -98,7 +98,7 @@ func (s sealReader) lastListing() []byte {
 
 // namesIn lists a state folder. If it cannot, the parts are paid for again, or removed later.
 func namesIn(out string) []string {
-	names, _ := disk.OS.ReadDir(state.Dir(out))
+	names, _ := disk.OS.ReadDir(state.Dir(state.Located(out)))
 	return names
 }
 

@@ -92,6 +92,7 @@ func kernelListsLock(path string) bool {
 
 // DropEndedHolds removes the former inodes of an output that no job holds any more. It returns ErrHeld if one remains.
 func DropEndedHolds(out string) error {
+	out = state.Located(out)
 	dir := state.Dir(out)
 	names, _ := disk.OS.ReadDir(dir) // a version whose state is lost must not stay for ever
 	now, _ := disk.OS.Stat(out)

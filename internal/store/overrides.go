@@ -268,7 +268,7 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 	if err != nil {
 		return err
 	}
-	text, _ := disk.ReadFile(disk.OS, state.Overrides.In(state.Dir(o.Out)))
+	text, _ := disk.ReadFile(disk.OS, state.Overrides.In(state.Dir(state.Located(o.Out))))
 	top, _ := disk.OS.Stat(out)
 	news := o.watchOf(out).News()
 	if thorough = thorough || news.Partial || o.seen != (sighting{top, string(text)}); !thorough && !news.Any {

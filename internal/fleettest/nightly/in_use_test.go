@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -478,5 +479,21 @@ func TestAFolderThatIsRestoredDuringARolloutIsBroughtUpToDate(t *testing.T) {
 		k.turnTo("A")
 		r.Must(os.WriteFile(k.recordNote(), record, 0o600))
 		r.reach("B", k.Peer)
+	})
+}
+
+func TestAnAgentsFolderMayBeReachedThroughALink(t *testing.T) {
+	Run(t, 0, func(all *Fleet) {
+		f := &waitFleet{Fleet: all, nodes: all.Joiners(1), flags: []string{"--faults", "crash", "--members", "1", "--settle", "0s"}}
+		p := f.last()
+		f.operator, p.Out = p.Proof(), filepath.Join(f.Dir, "link", "out")
+		f.Must(os.Symlink(t.TempDir(), filepath.Dir(p.Out)))
+		f.Vault.Put("a", Chunks(10, "monday"))
+		p.Agent(f.flags...)
+		p.AwaitCurrent()
+		time.Sleep(time.Minute)
+		if f.succeeds(f.wait("1m"), f.nodes); strings.Contains(p.Output(), "damaged") {
+			p.Fatalf("takes its copy for damaged")
+		}
 	})
 }
