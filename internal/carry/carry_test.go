@@ -240,8 +240,8 @@ func TestTheCopiesOfReleaseE4c7020eAreCaughtUp(t *testing.T) {
 	n.must(errors.Join(n.SetTime(note, 2e9), n.SetTime(newer+"/b.idx", 3e9)))
 	offered, err := n.Stat(newer + "/a.idx")
 	n.write(older+"/c.idx", "later")
-	n.write(newer+"/c.idx", "first")
-	n.write(newer+"/c.idx", "moved") // with an old mtime, and a later change time
+	n.write(newer+"/c.idx", "moved")
+	n.must(n.SetTime(newer+"/c.idx", 1e9)) // an old mtime, and a later change time
 	trip := n.trip()
 	trip.Offered = offered.Changed
 	_, failure := trip.CatchUp()
