@@ -14,9 +14,9 @@ The protocol's name may change only once between two releases. So before `mete/1
 | Shared listings | Their call is gone, with package `listshare`. |
 | `mete-lend` | A request can be the word `content`, which gets no reply. |
 | `mete-thanks` | New, and empty. A borrower that has every piece releases its lenders. |
-| `mete-introduce` | The caller adds its token and the secrets of its earlier runs. The answer 2 now means that the callee is leaving. Tethers are gone. |
+| `mete-introduce` | The caller adds its token and the secrets of its earlier runs. A follower that is leaving may add its own secret last. The answer 2 now means that the callee is leaving. Tethers are gone. |
 | `mete-goodbye` | New. A node on no roster reveals its secret, and may hand on its roll. A node that stays sends an empty line in place of a secret, and a follower's roll gives only goodbyes ([why, and the cost](rolls-that-outlast-crashes.md)). |
-| `mete-roll` | New. It returns a node's roll, on which a run that has said goodbye is marked `left` ([why](bugs/replaced-run-returns-as-ghost.md)). |
+| `mete-roll` | New. It returns a node's roll, on which a run that has said goodbye is marked `left` ([why](bugs/replaced-run-returns-as-ghost.md)). An entry that a member has only from members that may lie is marked `hearsay`. |
 | `mete-status` | A report gains `may_lie`, `checked`, `token` and `roll`. `met` has bare addresses. |
 | `mete-status-fresh` | The answer has the check's number. |
 | `mete-nudge` | The first message has the first four tags. |

@@ -52,8 +52,8 @@ Another second reader read each removed or changed line, and ran only the plante
 
 | Change | Verdict |
 |---|---|
-| `debris.sh` and `bystander.sh` (ba6ca89a) | As strict for `--prepare`, with the same checks, and `debris.sh` no longer waits for the agent to see the file. **Weaker for `--hook`,** whose two runs are gone. The cut file is now the marked `rerun-hook-meets-cut-files`, and `moved.sh --hook` shows that a file is kept. e4c7020e had neither script |
-| `leftovers_test.go`, `writing_linux_test.go` (ba6ca89a) | Rightly gone with the watch of `/proc`. The new table has ten rows for five, and checks the deletion itself. Its row "the same" requires the deletion that [can lose a file](bugs/twice-moved-file-is-deleted.md) |
+| `debris.sh` and `bystander.sh` (ba6ca89a) | As strict for `--prepare`, with the same checks, and `debris.sh` no longer waits for the agent to see the file. **Weaker for `--hook`,** whose two runs are gone. The cut file is now the marked `rerun-hook-meets-cut-files`, and `moved.sh --hook` shows that a file is kept. Without `--delete-foreign` they now need the operator's step; see [who made a file](who-made-a-file.md). e4c7020e had neither script |
+| `leftovers_test.go`, `writing_linux_test.go` (ba6ca89a) | Rightly gone with the watch of `/proc`. The new table has ten rows for five, and checks the deletion itself. Its rows now require that [one copy stays](bugs/twice-moved-file-is-deleted.md) |
 | `TestAnOpenFileCacheDoesNotPassForATimeZone` (2957f9b5) | **Weaker by one row.** "Alone, just replaced" went with the wait that it tested, so that old file passes again. A1 lists the case, and the row "all an hour older" marks the same vault at another age. Stricter about stalls: a sound tree must be prompt after ten minutes, where it was a day. e4c7020e had no such test |
 | `TestKillsDoNotTakeTheReadsOfAListPastTheCap` (c54c8971, 3da600d4) | As strict. The first night's row still sends no headers and demands exactly two reads. Its kill comes one second of fake time later, so it no longer falls in the instant after the request. The other two rows are new, and one is marked |
 | `purged_cache_test.go`, `flips_test.go`, `sim/afresh_test.go` (aad7464e) | **Weaker than at 370cc5ae,** since they went back with the fix that they tested, and the two bugs are marked and listed. Against e4c7020e, the first only gains lines and the second is unchanged |

@@ -64,7 +64,6 @@ var notBugs = map[string]kind{
 	"unheard-goodbye-counts-as-down": limit,
 	"flip-convicts-honest-peer":      limit,
 	"stale-cache-convicts-peer":      limit,
-	"flip-strands-hashless-fleet":    limit,
 
 	"united-copy-is-rebought":      limit,
 	"tree-absent-without-exchange": limit,

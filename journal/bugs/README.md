@@ -480,12 +480,12 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [early-seal-fails-stage](early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
 - [eleventh-wait-always-fails](eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
 - [emptied-folder-fails-stage](emptied-folder-fails-stage.md): Half an upload failed `stage` in four more ways
-- [emptied-folder-strands-late-agent](emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty (open, at least in part)
+- [emptied-folder-strands-late-agent](emptied-folder-strands-late-agent.md): Idle agents missed that an excluded object had left its folder empty
 - [empty-folder-stops-caddy-sync](empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](empty-list-setting-drops-files.md): `exclude = []` did not override a general list
 - [ended-rollback-reopens-copy](ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
 - [ending-stage-cuts-shared-ssh](ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
-- [excluded-file-splits-gets](excluded-file-splits-gets.md): An excluded file that leaves its folder empty splits a fleet of `get`s (open, at least in part)
+- [excluded-file-splits-gets](excluded-file-splits-gets.md): An excluded file that leaves its folder empty splits a fleet of `get`s
 - [excluded-growing-file-blocks-sync](excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
 - [excluded-latin1-name-stops-sync](excluded-latin1-name-stops-sync.md): An excluded name that was not UTF-8 stopped a sync
 - [excluded-objects-block-sync](excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
@@ -592,8 +592,8 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [midsync-overwrite-gives-blend](midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
 - [midsync-reupload-strands-member](midsync-reupload-strands-member.md): A repeated upload in mid-sync stranded a member (a limit remains)
 - [mirror-filled-first-is-refused](mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (a safe stop remains)
-- [mirrors-mtimes-split-fleet](mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
-- [misled-peer-crawls](misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
+- [mirrors-mtimes-split-fleet](mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums
+- [misled-peer-crawls](misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links
 - [misled-peer-outlasts-large-fleet](misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
 - [missing-tmpdir-fills-memory](missing-tmpdir-fills-memory.md): With no usable `TMPDIR`, a listing without end filled memory
 - [mistyped-listen-displaces-server](mistyped-listen-displaces-server.md): A mistyped address stopped the run that served the output
@@ -715,7 +715,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rot-costs-whole-unfinished-file](rot-costs-whole-unfinished-file.md): One rotten piece cost a whole file of an unfinished sync
 - [same-bytes-evict-release](same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
 - [seal-drops-linked-disk](seal-drops-linked-disk.md): A seal left out a disk behind a link while it was away
-- [seal-fails-stale-peer](seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open in part) (open, at least in part)
+- [seal-fails-stale-peer](seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers
 - [seal-hides-named-hidden-file](seal-hides-named-hidden-file.md): A seal of the listing had `--files-from` blame the wrong thing
 - [seal-misses-change-behind-link](seal-misses-change-behind-link.md): A seal missed a change behind a link
 - [seal-omits-unreadable-linked-folder](seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
@@ -747,7 +747,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [sound-releases-are-refused](sound-releases-are-refused.md): Seven sound releases are refused (a safe stop remains)
 - [spent-overdraft-hangs-stage](spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
 - [spot-checks-pass-twice-ceiling](spot-checks-pass-twice-ceiling.md): Spot checks were read three times
-- [spot-checks-strand-capped-peer](spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling (open, at least in part)
+- [spot-checks-strand-capped-peer](spot-checks-strand-capped-peer.md): Spot checks were charged twice, so a peer could not finish within the plan's ceiling
 - [sshfs-write-reaches-old-copy](sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
 - [stacked-mount-is-refilled](stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
 - [stage-bills-wrong-aws-profile](stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
@@ -804,7 +804,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [upgraded-node-shown-astray](upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
 - [vanished-data-is-staged-empty](vanished-data-is-staged-empty.md): `stage` succeeded with empty copies when the files vanished in mid-run
 - [vault-misses-same-second-write](vault-misses-same-second-write.md): A vault gave two writes in one second one ETag
-- [vault-on-squashfs-keeps-old](vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags (open, at least in part)
+- [vault-on-squashfs-keeps-old](vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags
 - [vault-opens-private-file](vault-opens-private-file.md): A private file from `mete vault` arrived open
 - [vault-outage-strands-holder](vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
 - [vault-remembers-old-device](vault-remembers-old-device.md): A vault trusted an image on a device that it had known as ext4
@@ -1110,9 +1110,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [open-file-cache-passes-for-zone](open-file-cache-passes-for-zone.md): Behind nginx's open_file_cache, an old file passed for one in another time zone
 - [pinned-agent-misses-closed-file](pinned-agent-misses-closed-file.md): A pinned agent never closed a file that the vault had closed
 - [prepare-deletes-bystanders-file](prepare-deletes-bystanders-file.md): A full disk in --prepare deleted a file that the command had not made
-- [quick-rollbacks-invent-acls](quick-rollbacks-invent-acls.md): Two quick rollbacks, with an edit of an ACL rule between them, shut out the rule's user (open)
+- [quick-rollbacks-invent-acls](quick-rollbacks-invent-acls.md): Two quick rollbacks, with an edit of an ACL rule between them, shut out the rule's user
 - [quick-switches-invent-overrides](quick-switches-invent-overrides.md): A release just after a rollback made a later rollback write overrides that nobody had asked for
-- [rare-sequences-buy-again](rare-sequences-buy-again.md): Six rare sequences of runs bought chunks again (open)
+- [rare-sequences-buy-again](rare-sequences-buy-again.md): Six rare sequences of runs bought chunks again
 - [recipes-shut-out-owner](recipes-shut-out-owner.md): The recipes for a backup and a lost pointer shut out a repository's owner
 - [refetch-deletes-last-local-copy](refetch-deletes-last-local-copy.md): A switch deleted the last copies of local files, after the version in use was lost
 - [removed-member-panics-followers](removed-member-panics-followers.md): After a member was removed, followers panicked as they left
@@ -1127,7 +1127,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [small-files-jam-xfs](small-files-jam-xfs.md): Two `get`s of small files both failed on XFS, with room for 1.8 copies
 - [thin-link-crawls](thin-link-crawls.md): A peer on a very thin link took ten times what the link allows
 - [thinnest-links-starve-follower](thinnest-links-starve-follower.md): A follower on the thinnest links crawls, or gains nothing (open)
-- [twice-moved-file-is-deleted](twice-moved-file-is-deleted.md): A file that two failed runs of --prepare both move in is deleted (open)
+- [twice-moved-file-is-deleted](twice-moved-file-is-deleted.md): A file that two failed runs of --prepare both moved in was deleted
 - [two-stale-members-fail-reruns](two-stale-members-fail-reruns.md): After a failed checksum, two members that were still stale failed five sound ones
 - [two-zone-index-is-refused](two-zone-index-is-refused.md): A sound nginx tree was refused if only some folders were listed in local time
 - [unheard-goodbye-counts-as-down](unheard-goodbye-counts-as-down.md): A follower that exited while all members were down counted as down
@@ -1138,3 +1138,15 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [waiting-release-takes-others-index](waiting-release-takes-others-index.md): A release that had waited came into use with the indexes of another release
 - [equal-files-hurry-seal-test](equal-files-hurry-seal-test.md): A test of a half-uploaded seal failed on a busy machine
 - [restated-read-outlasts-stale-list](restated-read-outlasts-stale-list.md): A node said done with another file's bytes, after two unfinished jobs
+
+**Found in acaadc7e**
+
+- [copied-folder-hides-crash](copied-folder-hides-crash.md): A node that was seeded with a copy of a running node's folder hid that node's crash
+- [held-release-changes-at-switch](held-release-changes-at-switch.md): The agent changed a waiting release under a job that held it
+- [later-default-acl-replaces-umask](later-default-acl-replaces-umask.md): A default ACL that was added above a copy changed the modes of its new entries
+- [linked-out-is-always-damaged](linked-out-is-always-damaged.md): An agent whose folder was reached through a link took its copy for damaged
+- [mapped-local-edit-is-deleted](mapped-local-edit-is-deleted.md): A write through a mapping to a local file was deleted with its version
+- [pointer-recipe-loses-group](pointer-recipe-loses-group.md): The recipe for a lost pointer shut out the repository's group
+- [read-of-the-end-vouches-for-stale-hash](read-of-the-end-vouches-for-stale-hash.md): One read of a file's end made a stale hash pass for the file's own
+- [reused-bytes-omit-refuted-pack](reused-bytes-omit-refuted-pack.md): After a restart, `reused_bytes` left out the sound files of one pack
+- [upgrade-overwrites-moved-in-local-file](upgrade-overwrites-moved-in-local-file.md): After an upgrade in mid-roll-out, the switch overwrote a local file that had been moved in

@@ -18,5 +18,5 @@ With a SHA-256 the misled peer could yield to the one member that opposes it, si
 and the third peer would wait for them for ever. That would be a hang within the declaration, to mend one outside it.
 
 **Tried since.** At a standstill, a peer that held every piece repeated one read against which ℓ members had voted. The model checker at once found the night above: one liar made a saved piece be paid for twice (`TestSmallFleets`, three cases).
-Nor can the repeat be kept within the ceiling. With no hash a bare quorum has each live member read everything, and the ceiling is one copy. So it was undone, and this is listed as a limit.
+Nor can the repeat be kept within the ceiling. With no hash a bare quorum has each live member read everything, and the ceiling is one copy. So it was undone. One failed attempt is no proof, so this is listed as an open issue.
 With a checksum, a flipped read is repeated already: `TestABareQuorumWithAChecksumOutlastsAFlippedBit`.
