@@ -35,6 +35,7 @@ The model already excused a job with no seal from such a read. It now does so as
 | 800 from 32200200 | None |
 | 2,000 from 32300000 | 32301213, which was the sixth cause again. 32300345 and 32301351, with more kinds of change, each bought one chunk and then passed 28 times. The first fits that error of the model. The second is **not traced**. |
 | 2,000 from 32400000 | 32401256, which is the last error of the model above. |
+| 260 from 41000000, mostly before the fix for seed 31101389 | None |
 
 **Test.** `TestRareSequencesThatOnceBoughtAChunkAgain`, `TestWhatEachKindOfEvidenceIsWorth` and `TestWhatWasJottedOutlastsAKillBeforeAnySync`.
 A second reader found the first two changes of the model sound.
