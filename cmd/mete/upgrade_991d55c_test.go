@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"mete/internal/testsize"
 )
 
 var release991d55c = flag.String("release-991d55c", "", "the `program` of release 991d55c, to write testdata/991d55c afresh with")
@@ -31,7 +33,10 @@ func TestWhatRelease991d55cSavedIsNotReadAgain(t *testing.T) {
 			for _, stage := range []string{"finished", "half"} {
 				for _, roster := range rosters {
 					f := savedState{command, rule, stage}
-					t.Run(f.name()+"/"+roster, func(t *testing.T) { f.takeUp(t, roster == "same-roster") })
+					t.Run(f.name()+"/"+roster, func(t *testing.T) {
+						testsize.Sample(t, 3)
+						f.takeUp(t, roster == "same-roster")
+					})
 				}
 			}
 		}

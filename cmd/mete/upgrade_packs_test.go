@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"mete/internal/event"
+	"mete/internal/testsize"
 )
 
 var unpackedBuilds = flag.String("unpacked-builds", "", "a `folder` with mete-COMMIT for each build before packs, to write testdata/unpacked afresh with")
@@ -30,7 +31,10 @@ func TestWhatWasSavedBeforePacksIsNotReadAgain(t *testing.T) {
 			for _, rule := range []string{"crash", "quorum", "seal"} {
 				for _, stage := range []string{"finished", "half"} {
 					if f := (savedState{command, rule, stage}); build != "d013375" || stage == "finished" && rule != "seal" { // its seals were already replaced by 0790001
-						t.Run(build+"-"+f.name(), func(t *testing.T) { f.takeUpIntoPacks(t, build) })
+						t.Run(build+"-"+f.name(), func(t *testing.T) {
+							testsize.Sample(t, 4)
+							f.takeUpIntoPacks(t, build)
+						})
 					}
 				}
 			}

@@ -138,6 +138,7 @@ func TestTheWaitTheMetricsAndTheAlertsAgreeOnEachFateOfANode(t *testing.T) {
 		}, status.Standings{Current: 3, Behind: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			testsize.Sample(t, 2)
 			if testsize.Race && !strings.Contains(name, "returns") { // each row takes ten times as long there
 				t.Skip("this row runs without the race detector")
 			}

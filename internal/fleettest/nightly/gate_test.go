@@ -25,6 +25,7 @@ import (
 	. "mete/internal/fleettest"
 	"mete/internal/readback"
 	"mete/internal/state"
+	"mete/internal/testsize"
 )
 
 var (
@@ -207,6 +208,7 @@ func TestEveryWayIntoACopyGivesTheVaultsBytes(t *testing.T) {
 		for _, fresh := range []string{"0", "24h"} {
 			for seed := *gateFirst; seed < *gateFirst+*gateSeeds && (c.bulk == 0 || fresh == "0"); seed++ {
 				t.Run(fmt.Sprintf("%s,fresh=%s,%d", rule, fresh, seed), func(t *testing.T) {
+					testsize.Sample(t, 3)
 					Run(t, 3, func(f *Fleet) {
 						f.Vault.Config.Digest = c.hashed
 						s := &series{Fleet: f, rng: rand.New(rand.NewPCG(uint64(seed), 1)), sealed: c.sealed, bulk: c.bulk, put: map[string]digest.Sum{}}

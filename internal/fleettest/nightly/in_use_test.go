@@ -14,6 +14,7 @@ import (
 
 	"mete/internal/disk"
 	. "mete/internal/fleettest"
+	"mete/internal/testsize"
 )
 
 // overwrite changes the first bytes of a file in place, and leaves its mode as it was.
@@ -89,6 +90,7 @@ func TestTheVersionInUseIsRepairedAndStaysHeldWhicheverJobRuns(t *testing.T) {
 		for damage, spoil := range damages {
 			for _, restarts := range []bool{false, true} {
 				t.Run(fmt.Sprint(state, ",", damage, ",restarts=", restarts), func(t *testing.T) {
+					testsize.Sample(t, 3)
 					flags := []string{"--keep", "1"}
 					if damage == "rot" && !restarts { // nothing else would show it
 						flags = append(flags, "--scrub", "20s")
