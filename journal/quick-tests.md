@@ -115,3 +115,42 @@ Its three honest peers are searched apart from each other, so they now run at on
 | Search the peers of a night at once | Chosen. The race detector found nothing shared in two small fleets |
 | Compute a state's key from a table of offsets, without asking `reflect` about each field | Keys were 56% of the time. The search became 1.3 to 1.4 times as fast, with the same counts of states. That did not justify 200 lines of `unsafe` |
 | Search breadth first on many cores | Not tried. A counter that grows for ever would be found only after all shallower states |
+
+## Planted bugs in one build
+
+CI once refused a sound change because a fleet test missed a planted bug. Twenty-one bugs rested on fleet tests, whose course depends on scheduling.
+Nineteen now rest on unit tests, and one was the same edit as a bug that a unit test catches, so it is listed once. The fleet tests still run, but nothing shows any more that they notice those bugs.
+"A viewer is served" still rests on a fleet test, and "forgeries passed on by real processes" on the lab, which is its purpose.
+
+A mutant of the core cost 24 processor seconds to compile, since all that imports it is compiled again, and most tests take under a second.
+
+| Option | Result |
+|---|---|
+| `GOGC=400` for the compiler | 20 processor seconds for 24 |
+| The same, with no debugging information | 18 |
+| One build, in which each function with a planted bug calls a copy that has the bug if a variable names it | Chosen. All the bugs took 985 processor seconds, and 396 s on three cores. One changes a constant, and so has a build of its own |
+| A unit test for "a pack judged by its first file alone" | Done afterwards. Its 2,000 nights had taken 173 s of that run |
+
+As a control, 159 of the catching tests were run in the shared build with every bug off, and passed. Those of the search, the lab and all but one of the simulator were left out.
+The step now waits longest for the lab's mutant, whose fleet runs until its deadline of 90 s.
+
+Since that step is shorter, CI starts `status` and `publish` first under the race detector, and runs three packages in fake time at once instead of two. That change was not timed by itself.
+
+## A plain `go test` on three cores
+
+At acaadc7e the README's command failed on three cores of a busy machine: `fleettest/nightly` passed its 600 s. `fleettest` took 472 s, `cmd/mete` 346 and `sim` 344.
+
+The profiles of the fleets are flat, but for the disk. Tests that took 50 s in that run needed one or two processor seconds alone.
+A sample of the nightly tests took 228 s on the disk and 60 s in memory, and 102 and 59 processor seconds.
+
+| Option | Result |
+|---|---|
+| A plain run of a whole package keeps the fleets' files in `/dev/shm`, if that has 2 GiB free and `TMPDIR` is not set | Chosen. By itself it gave 220 s for `fleettest` and 240 s for `nightly`, and no more tests skip. mete trusts no file's times on tmpfs, so only `-tags full` and `-run` take those paths |
+| Leave seven costly tests, and some rows of ten more tables, to CI | Chosen. With the fleets in memory and the disk saturated by other work, `cmd/mete` had passed its 600 s. Its agents poll, so a slow run also costs more processor time |
+| A switch in package `disk` that skips syncs | Not tried. The shipped code should have no such switch |
+| Split the packages | Not tried. `cmd/mete` cannot be split, since its test binary acts as mete |
+
+With both changes, and started together on three cores, `cmd/mete` took 254 s, `fleettest` 294 and `nightly` 306. In an earlier run of all packages `sim` took 218 s, and no other package over 201.
+Each figure is from one run. `cmd/mete` syncs a real disk, so other work that saturates the disk can still slow it greatly.
+
+`TestPlanIsBorneOut` started all its nights at once, so that on few cores each deadline measured the other nights. It now runs one for every two cores, and at least two.
