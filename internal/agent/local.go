@@ -138,34 +138,15 @@ func (t *target) carryLocal(ctx context.Context, to, inUse version) error {
 	return cannotCarry(trip.Begin())
 }
 
-// lastTrip returns the trip that comes before a switch, since a node may wait for days after carryLocal, in a roll-out. It is nil if there is none.
-// A version that has been in use keeps its own files, unless they came from the present one, as on a canary that has gone back.
-func (a *agent) lastTrip(to version) (trip *carry.Trip, from version, err error) {
-	s := a.versions
-	if a.Local != nil {
-		from = s.localSource(to, s.lastInUse())
-	}
-	if (s.turnOf(to) > 0 || a.PrepareCommand != "") && !carry.LastCameFrom(s.path(to), s.path(from)) { // see outdated.go
-		from = version{}
-	}
-	trip, err = a.trip(from, to)
-	return trip, from, err
-}
-
-// localOutdated reports whether the switch to a waiting version would replace or delete some of its local files.
-func (a *agent) localOutdated(v version) bool {
-	trip, _, _ := a.lastTrip(v)
-	return trip != nil && !trip.Shown && len(trip.Outdated()) > 0
-}
-
-// catchUp makes the last trip to a version, but takes no file from under a job. A held version that has been in use keeps its copies.
-// For one that has been waiting, catchUp returns errHeld, and the next try gives the release a new folder.
-func (s *versions) catchUp(trip carry.Trip, to version) (carry.Receipt, error) {
+// catchUp makes the last trip to a version, but replaces and deletes no file under a job that holds it.
+func (a *agent) catchUp(trip carry.Trip, to version) (carry.Receipt, error) {
 	if outdated := trip.Outdated(); len(outdated) > 0 {
-		switch release, err := s.excludeJobs(to); {
+		switch release, err := a.versions.excludeJobs(to); {
 		case err == nil:
 			defer release()
-		case errors.Is(err, errHeld) && trip.Shown:
+		case errors.Is(err, errHeld):
+			a.Log.Warn("a job holds the new version, so it keeps its copies of local files that have since been changed or deleted", "version", to, "files", len(outdated), "first", trip.To+outdated[0])
+			trip.Shown = true
 			trip.Names = slices.DeleteFunc(trip.Names, func(name string) bool { _, found := slices.BinarySearch(outdated, name); return found })
 		default:
 			return carry.Receipt{}, err
@@ -174,13 +155,22 @@ func (s *versions) catchUp(trip carry.Trip, to version) (carry.Receipt, error) {
 	return trip.CatchUp()
 }
 
-// catchUpLocal brings a version's local files up to date for a switch. The caller calls switched once Current leads to the version.
+// catchUpLocal comes before a switch, since a node may wait for days after carryLocal, in a roll-out.
+// A version that has been in use keeps its own files, unless they came from the present one, as on a canary that has gone back.
+// The caller calls switched once Current leads to the version.
 func (a *agent) catchUpLocal(to version) (switched func(), err error) {
 	var receipt carry.Receipt
-	s := a.versions
-	trip, from, err := a.lastTrip(to)
-	if trip != nil {
-		receipt, err = s.catchUp(*trip, to)
+	s, from := a.versions, version{}
+	if a.Local != nil {
+		from = s.localSource(to, s.lastInUse())
+	}
+	if (s.turnOf(to) > 0 || a.PrepareCommand != "") && !carry.LastCameFrom(s.path(to), s.path(from)) { // see outdated.go
+		from = version{}
+	}
+	if trip, failure := a.trip(from, to); trip == nil {
+		err = failure
+	} else {
+		receipt, err = a.catchUp(*trip, to)
 	}
 	return func() {
 		if err := receipt.Save(s.turnOf(from)); err != nil {

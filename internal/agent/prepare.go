@@ -96,14 +96,18 @@ func (s *versions) unprepare(v version, offered bool) error {
 	return s.setPrepared(v, false)
 }
 
-// takeBack marks a version that may have been offered for use. It returns errHeld if a job has taken that offer.
+// takeBack marks a version that the command has yet to test, or returns errHeld if a job is using it.
+// If it stands in for a held folder of the same release, no further job may start on that one either.
 func (s *versions) takeBack(v version) error {
-	if s.prepared(v) {
-		release, err := s.excludeJobs(v)
-		if err != nil {
+	release, err := s.excludeJobs(v)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if kept := s.folderOf(s.labelOf(v).Release.Name); kept != v && kept != (version{}) && !gone(s.path(kept)) && s.untested(kept) {
+		if err := s.unprepare(kept, true); err != nil {
 			return err
 		}
-		defer release()
 	}
 	return s.unprepare(v, true)
 }

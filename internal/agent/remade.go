@@ -44,7 +44,7 @@ func (t *target) leftoversAdvice(v version) string {
 	if t.policy.DeleteForeign {
 		return ""
 	}
-	path := t.versions.publicPath(v)
+	path := t.versions.path(v)
 	return fmt.Sprintf("; the files that failed runs have added to %s, and those set aside in %s*, may be last copies, "+
 		"so they keep their room until you delete them or give --delete-foreign", path, path+store.AsideInfix)
 }

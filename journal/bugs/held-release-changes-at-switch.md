@@ -7,8 +7,11 @@ An agent that was restarted with a new `--prepare` ran the command in that folde
 
 **Cause.** Only a second run of `--prepare` looked for a hold.
 
-**Fix.** Both now get the release a new folder, as that second run does, and both shut out new holds while they work. A held version that has been in use keeps the files that it has, and only gains new ones.
+**Fix.** A held version keeps the local files that it has, and only gains new ones. A new `--prepare` gets a new folder, as that second run does, and the held one is no longer offered. Both shut out new holds while they work.
 
-**Cost.** A held release whose local files are outdated takes the room of one more version. Files that somebody wrote into its old folder stay there, and are set aside with it.
+**Tried.** The first fix gave the release a new folder in both cases. A model tester found that indexes which had been built in the waiting release were then left behind (new-folder-drops-waiting-local-files),
+and that a rejected release was still offered in its held folder (rejected-release-stays-offered).
 
-**Test.** `TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds` and `TestACanaryReturnsToAHeldReleaseAsTheJobHasIt` fail without the fix.
+**Cost.** After such a switch, the version in use has the earlier copy of a local file that was rebuilt meanwhile. The agent logs that, and sets the rebuilt file aside with its version.
+
+**Test.** `TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds`, `TestNoJobStartsOnAHeldReleaseThatANewCommandRejects` and `TestACanaryReturnsToAHeldReleaseAsTheJobHasIt`.

@@ -14,3 +14,5 @@ It first syncs that namesake, and checks that neither file has changed during th
 and the error names the folders and `--delete-foreign`, which finishes there as before. See [who made a file](../who-made-a-file.md).
 
 **Tests.** `twice.sh` in `agent-room-commands.txtar`, with `mv` and with `cp` and `rm`, and `TestALeftoverGoesOnlyIfAnotherFileHasItsBytes`.
+
+**Since then.** Under `--release` the error named `releases/NAME/.set-aside-*`, which does not exist (advice-names-no-folder, found by a model tester). It now names the version's own folder. No test holds that.

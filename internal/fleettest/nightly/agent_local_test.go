@@ -242,13 +242,13 @@ func TestAHotfixDuringARollOutLeavesNoIndexSetAside(t *testing.T) {
 func TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(releaser)
-		want      string // in the index of the version in use
+		want      string // in the carried index of the version in use
 	}{
-		"the index is rebuilt": {func(r releaser) { r.WriteFile("out/p0/current/db.idx", []byte("new")) }, "new"},
-		"the index is deleted": {func(r releaser) { r.Must(os.Remove(filepath.Join(r.Peers[0].Out, "current/db.idx"))) }, ""},
+		"the index is rebuilt": {func(r releaser) { r.WriteFile("out/p0/current/db.idx", []byte("new")) }, "old"},
+		"the index is deleted": {func(r releaser) { r.Must(os.Remove(filepath.Join(r.Peers[0].Out, "current/db.idx"))) }, "old"},
 		"a command is added": {func(r releaser) {
 			r.Peers[0].Stop()
-			r.Peers[0].Agent("--release", "current", "--local", "*.idx", "--prepare", `printf built > "$1/db.idx"`)
+			r.Peers[0].Agent("--release", "current", "--local", "*.idx", "--prepare", `printf built | tee "$1/db.idx" > "$1/own.idx"`)
 		}, "built"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -261,6 +261,7 @@ func TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds(t *testing.T) {
 				held, err := agent.TakeHold(t.Context(), p.Out, "B")
 				r.Must(err)
 				defer held.Release()
+				r.WriteFile("out/p0/releases/B/own.idx", []byte("built"))
 				c.meanwhile(r)
 				r.point("B")
 				Until(func() bool { return r.keeper(p).shown() == "B" })
@@ -268,9 +269,31 @@ func TestNoSwitchOrNewCommandChangesAReleaseThatAJobHolds(t *testing.T) {
 				if shown, _ := os.ReadFile(filepath.Join(p.Out, "current/db.idx")); string(kept) != "old" || string(shown) != c.want {
 					r.Errorf("the job's index holds %q, and that of the version in use %q", kept, shown)
 				}
+				if own, _ := os.ReadFile(filepath.Join(p.Out, "current/own.idx")); string(own) != "built" {
+					r.Errorf("the index that was built for the release holds %q", own)
+				}
 			})
 		})
 	}
+}
+
+func TestNoJobStartsOnAHeldReleaseThatANewCommandRejects(t *testing.T) {
+	runReleases(t, 1, nil, func(r releaser) {
+		p := r.Peers[0]
+		r.publish("B", "B", "--no-switch")
+		r.point("B", "--to", "nobody")
+		ready := func() bool { _, err := os.Stat(filepath.Join(p.Out, "releases/B.json")); return err == nil }
+		Until(ready)
+		held, err := agent.TakeHold(t.Context(), p.Out, "B")
+		r.Must(err)
+		defer held.Release()
+		p.Stop()
+		p.Agent("--release", "current", "--prepare", "false").Await(`"event":"rejected"`)
+		if again, err := agent.TakeHold(t.Context(), p.Out, "B"); err == nil || ready() {
+			again.Release()
+			r.Errorf("the rejected release is still offered: %v", err)
+		}
+	})
 }
 
 func TestACanaryReturnsToAHeldReleaseAsTheJobHasIt(t *testing.T) {
