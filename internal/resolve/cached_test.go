@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -66,7 +67,7 @@ type cachedVault struct {
 var current = servedFile{"new", lastUpload}
 
 func (v *cachedVault) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Server", "nginx")
+	w.Header().Add("Server", "nginx")
 	switch name := r.URL.Path[1:]; {
 	case name == "":
 		if v.index != exactIndex {
@@ -166,6 +167,7 @@ func TestAManifestIsFetchedPastACache(t *testing.T) {
 		cached        bool
 	}{
 		"behind a cache":           {"nginx", "", true},
+		"behind a hidden cache":    {"Caddy", "", true},
 		"signed":                   {"AmazonS3", "sig=s", false},
 		"signed, and maybe cached": {"nginx", "sig=s", false},
 	} {
@@ -273,6 +275,7 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 	}{
 		"a tree":               {"/", "f", old, false, 0},
 		"a single file":        {"/f", "", old, false, 0},
+		"with its ETag kept":   {"/", "f", servedFile{"old", lastUpload}, false, 0},
 		"no longer sealed":     {"/", "f", old, true, 0},
 		"up to date":           {"/", "f", current, false, 0},
 		"queries find nothing": {"/", "f", current, false, http.StatusNotFound},
@@ -281,6 +284,9 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 		faketime.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(lastUpload.Add(time.Hour)))
 			vault, kept, now := &cachedVault{index: undatedIndex, name: "f", kept: c.kept}, sealOf(t, c.file, c.kept), sealOf(t, c.file, current)
+			if c.kept != current && c.kept.written == current.written { // so the index bears the old file out
+				vault.index, kept.written = exactIndex, old.written
+			}
 			src := sourcetest.InMemory(t, c.url, func(w http.ResponseWriter, r *http.Request) {
 				switch w.Header().Set("Server", "nginx"); {
 				case c.status != 0 && r.URL.RawQuery != "" && r.URL.Path != "/":
@@ -296,7 +302,7 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 				}
 			})
 			l, err := releaseOf(t.Context(), t, src, Terms{})
-			if c.kept == old && (!source.Fatal(err) || !strings.Contains(err.Error(), "a cache serves a seal")) {
+			if c.kept != current && (!source.Fatal(err) || !strings.Contains(err.Error(), "a cache serves a seal")) {
 				t.Errorf("%s: the release is %+v: %v", name, l.Files, err)
 			} else if c.kept == current && (err != nil || l.Seal == nil || vault.fetches.Load() > 0) {
 				t.Errorf("%s: the seal is %v, and the cache fetched %d files: %v", name, l.Seal, vault.fetches.Load(), err)
@@ -358,4 +364,66 @@ func named(t *testing.T, list string) *selection.Selection {
 	s, err := selection.New(nil, nil, strings.Fields(list))
 	sourcetest.Must(t, err)
 	return s
+}
+
+func TestNoCacheAnswersForAMarker(t *testing.T) {
+	t.Parallel()
+	sums := filepath.Join(t.TempDir(), "sums")
+	sourcetest.Must(t, os.WriteFile(sums, []byte(sumsOf("READY", "f")), 0o600))
+	for _, server := range []string{"nginx", "Caddy"} {
+		for _, whole := range []bool{false, true} {
+			for _, marker := range []string{"removed", "unlisted", "found by no query"} {
+				if marker == "found by no query" && (server == "nginx" || !whole) { // which looks just like a cache
+					continue
+				}
+				faketime.Test(t, func(t *testing.T) {
+					time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+					src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+						switch w.Header().Set("Server", server); {
+						case r.URL.RawQuery != "" && marker == "found by no query":
+							http.NotFound(w, r)
+						case r.URL.Path == "/":
+							fmt.Fprint(w, exactIndex)
+						case r.URL.Path == "/f", r.URL.Path == "/READY" && (marker != "removed" || r.URL.RawQuery == ""):
+							current.serve(w, r)
+						default:
+							http.NotFound(w, r)
+						}
+					})
+					_, err := releaseOf(t.Context(), t, src, Terms{Marker: "READY", Manifests: &Manifests{Checksums: sums, ChecksumsAreWhole: whole}})
+					if marker == "removed" && !errors.Is(err, ErrNoMarker) || marker != "removed" && err != nil {
+						t.Errorf("on %s, with a marker that is %s (the list is whole: %v): %v", server, marker, whole, err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAListExcusesNoFileThatIsOnlyServedAsEmpty(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		sums, err := source.ParseChecksums(strings.NewReader(sumsOf(".hidden")))
+		sourcetest.Must(t, err)
+		vault := &cachedVault{index: datedIndex, name: "f", kept: servedFile{"", lastUpload.Add(-time.Second)}, onDisk: true}
+		if l, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", vault.ServeHTTP), Terms{Checksums: sums}); !errors.Is(err, source.ErrChanged) {
+			t.Errorf("the release is %+v: %v", l.Files, err)
+		}
+	})
+}
+
+func TestACacheIsKnownByAnyServerThatItsAnswerNames(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		vault := &cachedVault{index: undatedIndex, name: "f", kept: servedFile{"old", lastUpload.Add(-time.Hour)}}
+		l, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Server", "Caddy")
+			vault.ServeHTTP(w, r)
+		}), Terms{})
+		if !errors.Is(err, source.ErrChanged) {
+			t.Errorf("the release is %+v: %v", l.Files, err)
+		}
+	})
 }

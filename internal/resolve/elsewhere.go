@@ -97,7 +97,7 @@ func (m *Manifests) statCurrent(ctx context.Context) (dataset.File, error) {
 		return f, err
 	}
 	src, _ := m.ranged(ctx) // which statRanged has opened
-	if len(source.Cached(src, dataset.ListOf([]dataset.File{f}), func(string) bool { return true })) == 0 {
+	if !source.MayBeCached(src) {
 		return f, nil
 	}
 	now, err := statNext(ctx, src.With(source.StatOptions{PastCaches: true}), "")

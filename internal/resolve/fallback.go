@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"mete/internal/dataset"
@@ -140,14 +141,17 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	return nil
 }
 
-// findCached notes the files whose versions rest on answers that a cache may have given, unless a hash or a named seal will judge their bytes.
+// findCached notes the files whose versions rest on answers that a cache may have given, unless a hash or a seal will judge their bytes.
+// A seal beside the data decides the release, so it is always noted, by way of the first of its files.
 func (l *Listing) findCached(src source.Source, sums map[string]dataset.Checksum, t Terms) {
 	sealed := l.Seal != nil && t.usesSeal()
 	if sealed && t.Manifests.HasSeal() || t.Allow.Has(doubt.Mirror) || !sealed && CheckUnsealed(*l, t) != nil { // a job that will be refused is worth no request
 		return
 	}
-	if l.cached = source.Cached(src, l.Files, func(name string) bool { return !sums[name].Trusted() }); sealed {
-		l.cached = l.cached[:min(len(l.cached), 1)] // one request, for the seal, stands for them all
+	if !sealed {
+		l.cached = source.Cached(src, l.Files, func(name string) bool { return !sums[name].Trusted() })
+	} else if i := l.Files.IndexFunc(func(f dataset.File) bool { return f.Mode.IsRegular() }); i >= 0 && source.MayBeCached(src) {
+		l.cached = []dataset.File{l.Files.At(i)}
 	}
 	l.Heads += len(l.cached)
 }
@@ -179,8 +183,12 @@ func (l *Listing) checkMirrors(sums map[string]dataset.Checksum, t Terms) error 
 	if l.Seal != nil && t.usesSeal() || t.Allow.Has(doubt.Mirror) {
 		return nil
 	}
-	return source.CheckMirrors(source.Listing{Lagging: l.lagging, MayLag: l.mayLag}, func(name string) bool {
-		f, selected := dataset.Find(l.Files, name)
-		return selected && !sums[name].Trusted() && (f.Size > 0 || len(sums) == 0) // a list need have no line for an empty file
+	mayLag := slices.DeleteFunc(slices.Clone(l.mayLag), func(name string) bool { // a list need have no line for a file that nothing shows to have bytes
+		f, _ := dataset.Find(l.Files, name)
+		return f.Size == 0 && len(sums) > 0
+	})
+	return source.CheckMirrors(source.Listing{Lagging: l.lagging, MayLag: mayLag}, func(name string) bool {
+		_, selected := dataset.Find(l.Files, name)
+		return selected && !sums[name].Trusted()
 	}, "give --seal or --checksums")
 }

@@ -195,7 +195,9 @@ func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []st
 			listed = listed[1:]
 		}
 		if len(listed) == 0 || listed[0] != f {
-			l.Pages = append(l.Pages, source.PageOf(f))
+			if l.Pages = append(l.Pages, source.PageOf(f)); !l.Manifest {
+				l.unlisted = append(l.unlisted, f.Name)
+			}
 			if mirrored != nil && !l.Manifest && mirrored(f) { // no index gives its time
 				l.mayLag = append(l.mayLag, f.Name)
 			}

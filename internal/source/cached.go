@@ -13,6 +13,9 @@ import (
 // A cache may answer a HEAD with a version that the vault no longer has. Only a request that bypasses the cache shows that,
 // and the cache may fetch the whole file for it. So it is made once for each listing, and only for files that no hash judges.
 
+// MayBeCached reports whether a cache can lie before a source. One need not show itself, so this does not go by any answer.
+func MayBeCached(src Source) bool { return src.Traits().Cached != nil }
+
 // Cached returns the files whose versions rest on an answer that a cache may have given.
 // It passes over those for which unjudged is false. It asks nothing.
 func Cached(src Source, files dataset.List, unjudged func(name string) bool) (cached []dataset.File) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ import (
 // Then two walks agree on a tree that never was. So a tree's listings are asked for with a parameter that no cache has seen.
 // Files are not, but for PastCaches: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing,
 // and where that cannot bear them out, noteIfCached leaves them to source.CheckCaches.
+// Whatever decides the release, as a manifest or a marker does, is asked for with the parameter whether or not a cache has shown itself.
 
 // cacheState is what a Server has learnt about the caches before it.
 type cacheState struct {
@@ -34,21 +36,22 @@ type cacheState struct {
 	queries    sync.Map        // a *queryRecord for each path that has failed with it
 	bypassNext sync.Map        // the files whose next read is to bypass caches, as the last that would have was throttled
 
-	suspected atomic.Bool        // some answer may have been a cache's, so askAlone need not try the plain name
-	versions  hashSet[[2]string] // see noteIfCached
+	versions hashSet[[2]string] // see noteIfCached
 }
 
 // noteIfCached records a file's name and version, if the answer that gave them may be a cache's.
 func (s *Server) noteIfCached(f dataset.File, resp *http.Response) {
 	if !s.options.TrustCache && mayBeCached(resp) {
 		s.caches.versions.add([2]string{f.Name, f.Version})
-		s.caches.suspected.Store(true)
 	}
 }
 
-// foundByCache is backend.Traits.Cached.
-func (s *Server) foundByCache(f dataset.File) bool {
-	return s.caches.versions.has([2]string{f.Name, f.Version})
+// foundByCache returns backend.Traits.Cached.
+func (s *Server) foundByCache() func(dataset.File) bool {
+	if s.options.TrustCache {
+		return nil
+	}
+	return func(f dataset.File) bool { return s.caches.versions.has([2]string{f.Name, f.Version}) }
 }
 
 func withFresh(u *url.URL) *url.URL { return withParameter(u, rest.CacheBuster+rand.Text()) }
@@ -92,7 +95,7 @@ func mayBeCached(resp *http.Response) bool {
 }
 
 func mayBeCache(h http.Header) bool {
-	return h.Get("Age") != "" || nginxKin.MatchString(h.Get("Server"))
+	return h.Get("Age") != "" || slices.ContainsFunc(h.Values("Server"), nginxKin.MatchString) // a proxy may add its name
 }
 
 var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
@@ -225,19 +228,13 @@ func (s *Server) askWhole(ctx context.Context, method string, u *url.URL, condit
 	return nil, err
 }
 
-// askAlone has ask request a single file, such as a manifest, with the parameter if a cache may answer without it.
+// askAlone has ask request a single file, such as a manifest, with the parameter.
 //
 // A signed URL may take no parameter, and a CDN may ignore it. Their plain answers count, as a whole file
 // mixes no versions. Under backend.Fresh they count only if they come from no cache.
 func (s *Server) askAlone(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.Response, error)) (resp *http.Response, err error) {
 	if s.options.TrustCache {
 		return ask(u)
-	} else if !s.caches.suspected.Load() {
-		if resp, err = ask(u); err != nil || !mayBeCached(resp) {
-			return resp, err
-		}
-		resp.Body.Close()
-		s.caches.suspected.Store(true)
 	}
 	resp, refusal := s.askPast(ctx, u, ask)
 	if !backend.Fatal(refusal) {

@@ -27,11 +27,13 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 	dated := listed.ModTime != 0 && served.ModTime != 0
 	exact := dated && hasExactTime(listed)
 	switch {
+	case mirrored && served.Size == 0 && showsOtherSize(listed, served):
+		l.lagging = append(l.lagging, listed.Name)
 	case mirrored && !exact:
 		l.undated = append(l.undated, listed.Name)
 	case exact && (mirrored || bare):
-		// A newer file passes, since many mirrors keep no times.
-		if served.ModTime/1e9 < listed.ModTime/1e9 || mirrored && served.Size != listed.Size {
+		// A newer file passes, since many mirrors keep no times. So does one that is listed as empty.
+		if served.ModTime/1e9 < listed.ModTime/1e9 && (bare || listed.Size > 0) || mirrored && served.Size != listed.Size {
 			l.lagging = append(l.lagging, listed.Name)
 		}
 	case dated && bare:

@@ -23,9 +23,6 @@ func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error
 		return dataset.Hash{}, naming(s.locate(f), err)
 	}
 	resp.Body.Close()
-	if mayBeCached(resp) {
-		s.caches.suspected.Store(true)
-	}
 	dated := resp.Header.Get("Last-Modified") != "" && !unaskedPage(s.locate(f), resp.Header)
 	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) && !dated {
 		return backend.Unversioned, nil // a fallback page, which may differ each time
