@@ -35,6 +35,7 @@ type cacheState struct {
 	answered   hashSet[string] // the paths that were ever answered with the parameter; any failure of those is an outage
 	queries    sync.Map        // a *queryRecord for each path that has failed with it
 	bypassNext sync.Map        // the files whose next read is to bypass caches, as the last that would have was throttled
+	detours    sync.Map        // the last detour of each file that has had one, by its name
 
 	versions hashSet[[2]string] // see noteIfCached
 }

@@ -3,18 +3,21 @@ package web
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"mete/internal/dataset"
 	"mete/internal/source/backend"
 	"mete/internal/source/rest"
 )
 
 // If a file changes and keeps its ETag, a cache goes on serving the old bytes, even after it has asked the vault whether they are current.
 // So once a hash, a seal or the fleet has contradicted a read, the job's further reads go under a URL that only this job uses.
+// So they do once a read has been answered with another version than the job's. And if a HEAD's answer cannot be current, that file takes a detour.
 // All nodes use the same URL, because a cache may fetch the whole file for each URL that is new to it.
 
 const jobParameter = "mete-job="
@@ -54,9 +57,55 @@ func (s *Server) doubtIn(ctx context.Context) *Doubt {
 	return nil
 }
 
+// raiseDoubt raises the Doubt of a context, and reports whether there is one to go by.
+func (s *Server) raiseDoubt(ctx context.Context) bool {
+	if d, _ := ctx.Value(doubtKey{}).(*Doubt); d != nil {
+		d.Raise()
+	}
+	return s.doubtIn(ctx) != nil
+}
+
+// A detour is the way past a cache by which one version of a file was found.
+type detour struct {
+	version string
+	doubt   *Doubt
+}
+
+// doubtFor returns the Doubt that every request about this version of a file goes by, or nil.
+func (s *Server) doubtFor(ctx context.Context, f dataset.File) *Doubt {
+	if d := s.doubtIn(ctx); d != nil {
+		return d
+	} else if known, ok := s.caches.detours.Load(f.Name); ok && known.(detour).version == f.Version {
+		return known.(detour).doubt
+	}
+	return nil
+}
+
+// headAround repeats a HEAD whose answer cannot be current, under a URL that is made from the ETag which shows that. If fits
+// accepts the new answer, it is returned, and the file's other requests go the same way. Otherwise the answer is nil.
+func (s *Server) headAround(ctx context.Context, f dataset.File, o backend.StatOptions, etag string, fits func(dataset.File, http.Header) bool) (dataset.File, *http.Response, error) {
+	if s.options.TrustCache || o.PastCaches || o.OnlyPastCaches {
+		return f, nil, nil
+	}
+	ctx = WithBypass(ctx, fmt.Sprintf("%.8x", backend.SumOf(etag)))
+	f, resp, err := s.headOnce(ctx, f, o)
+	if err != nil && !backend.Fatal(err) {
+		return f, nil, err
+	} else if err != nil || !fits(f, resp.Header) {
+		return f, nil, nil
+	}
+	s.caches.detours.Store(f.Name, detour{f.Version, s.doubtIn(ctx)})
+	return f, resp, nil
+}
+
+// askAfter sends a request that follows the one which gave a file's version.
+func (s *Server) askAfter(ctx context.Context, method string, f dataset.File, header http.Header) (*http.Response, error) {
+	return s.doubtFor(ctx, f).send(ctx, s.locate(f), func(u *url.URL) (*http.Response, error) { return s.do(ctx, method, u, header) })
+}
+
 // sendRead sends the GET for a range.
-func (s *Server) sendRead(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
-	return s.doubtIn(ctx).send(ctx, u, func(u *url.URL) (*http.Response, error) {
+func (s *Server) sendRead(ctx context.Context, d *Doubt, u *url.URL, header http.Header) (*http.Response, error) {
+	return d.send(ctx, u, func(u *url.URL) (*http.Response, error) {
 		return s.sendBy(ctx, rest.Shortcutting{Client: &s.clock}, http.MethodGet, u, header.Clone())
 	})
 }

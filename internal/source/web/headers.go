@@ -99,6 +99,11 @@ func justWritten(h http.Header) bool {
 // apacheWeakETag ends in a file's mtime, in microseconds.
 var apacheWeakETag = regexp.MustCompile(`^W/"(?:[0-9a-f]+-){1,2}([0-9a-f]{13,14})"$`)
 
+// keptWeakETag reports whether an answer has the weak ETag of a file's first second, though that is over. Only a cache gives one.
+func keptWeakETag(h http.Header) bool {
+	return apacheWeakETag.MatchString(h.Get("ETag")) && !justWritten(h)
+}
+
 // futureTime returns the mtime of a file that is dated ahead of Apache's clock, or zero.
 // Until then Apache gives it a weak ETag, and the present as its Last-Modified.
 func futureTime(h http.Header) time.Time {

@@ -98,6 +98,17 @@ var ErrDiverted = fmt.Errorf("%w: it redirects to the web page", backend.ErrUnsu
 
 // head fills in the object, size, version and checksum of f, and returns the answer that they came from.
 func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, *http.Response, error) {
+	served, resp, err := s.headOnce(ctx, f, o)
+	if resp != nil && keptWeakETag(resp.Header) {
+		strong := func(_ dataset.File, h http.Header) bool { return rest.StrongETag(h.Get("ETag")) }
+		if past, answer, err := s.headAround(ctx, f, o, resp.Header.Get("ETag"), strong); answer != nil || err != nil {
+			return past, answer, err
+		}
+	}
+	return served, resp, err
+}
+
+func (s *Server) headOnce(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, *http.Response, error) {
 	u := s.locate(f)
 	resp, err := s.askAbout(ctx, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}}, o)
 	if err != nil {
@@ -156,10 +167,10 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	return f, resp, naming(u, err)
 }
 
-// mayBeEmpty reports whether an answer to HEAD may lack a length only because that is 0, as Apache's do. Its ETags have the size.
+// mayBeEmpty reports whether an answer to HEAD may lack a length only because that is 0, as Apache's do, also where it is a proxy. Its own ETags have the size.
 func mayBeEmpty(h http.Header) bool {
 	etag := strings.TrimPrefix(h.Get("ETag"), "W/")
-	return strings.HasPrefix(etag, `"0-`) || strings.Contains(etag, "-0-") || etag == "" && h.Get("Accept-Ranges") == "bytes"
+	return strings.HasPrefix(etag, `"0-`) || strings.Contains(etag, "-0-") || h.Get("Accept-Ranges") == "bytes"
 }
 
 // withoutETag gives a file another version, if its ETag is to be ignored or its server gives only a time.
@@ -178,13 +189,13 @@ func (s *Server) withoutETag(f dataset.File, h http.Header) dataset.File {
 
 func (s *Server) confirmEmpty(ctx context.Context, f dataset.File) error {
 	return naming(s.locate(f), rest.ConfirmEmpty(ctx, func(byteRange string) (io.ReadCloser, error) {
-		resp, err := s.do(ctx, http.MethodGet, s.locate(f), http.Header{"Range": {byteRange}})
+		resp, err := s.askAfter(ctx, http.MethodGet, f, http.Header{"Range": {byteRange}})
 		if err != nil {
 			return nil, err
 		}
 		return resp.Body, nil
 	}, func() (int64, error) {
-		resp, err := s.askAbout(ctx, s.locate(f), http.Header{}, backend.StatOptions{})
+		resp, err := s.askAfter(ctx, http.MethodHead, f, http.Header{})
 		if err != nil {
 			return 0, err
 		}

@@ -1,0 +1,145 @@
+package web_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/faketime"
+	"mete/internal/source"
+	"mete/internal/source/sourcetest"
+)
+
+// An upload is one version of the file f. With no ETag, it is absent.
+type upload struct {
+	text, etag string
+	written    time.Time
+}
+
+func (u upload) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if u.etag == "" {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("ETag", u.etag)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", u.written, strings.NewReader(u.text))
+}
+
+func onNginx(text string, written time.Time) upload {
+	return upload{text, fmt.Sprintf(`"%x-%x"`, written.Unix(), len(text)), written}
+}
+
+// keptBefore returns a tree whose cache answers every request for f that has no query. queries collects the others.
+func keptBefore(t *testing.T, kept, now upload, queries map[string]bool) source.Source {
+	return sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Server", "nginx")
+		w.Header().Set("Date", time.Now().UTC().Format(http.TimeFormat))
+		switch {
+		case r.URL.Path == "/":
+			fmt.Fprintf(w, `[{"name":"f","type":"file","size":%d,"mtime":%q}]`, len(now.text), now.written.Format(http.TimeFormat))
+		case r.URL.RawQuery == "":
+			kept.ServeHTTP(w, r)
+		default:
+			queries[r.URL.RawQuery] = true
+			now.ServeHTTP(w, r)
+		}
+	})
+}
+
+var (
+	lastNight = time.Date(2026, 3, 1, 4, 5, 30, 0, time.UTC)
+	tonight   = lastNight.Add(24 * time.Hour)
+)
+
+func TestAFileWhoseHeadCannotBeCurrentIsFoundAndReadPastTheCache(t *testing.T) {
+	t.Parallel()
+	apache := fmt.Sprintf(`"3-%x"`, tonight.UnixMicro())
+	for name, c := range map[string]struct{ kept, now upload }{
+		"older than its entry": {onNginx("old", lastNight), onNginx("new", tonight)},
+		"of another size":      {onNginx("ne", tonight), onNginx("new", tonight)},
+		"in its first second":  {upload{"ne?", "W/" + apache, tonight}, upload{"new", apache, tonight}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(tonight.Add(time.Hour)))
+				queries := map[string]bool{}
+				for range 2 { // nodes
+					src := keptBefore(t, c.kept, c.now, queries)
+					l, err := src.List(t.Context())
+					sourcetest.Must(t, err)
+					got := make([]byte, 3)
+					if err := (&source.Reader{Source: src, ChunkSize: 100}).Read(t.Context(), l.Files[0], 0, got, nil); err != nil || string(got) != "new" || l.Files[0].Version != c.now.etag {
+						t.Errorf("version %s has %q: %v", l.Files[0].Version, got, err)
+					}
+				}
+				if len(queries) != 1 {
+					t.Errorf("the cache would fetch the file for each of %v", queries)
+				}
+			})
+		})
+	}
+}
+
+func TestAReadThatGetsAnotherVersionIsRepeatedPastTheCache(t *testing.T) {
+	t.Parallel()
+	now := onNginx("newer", tonight)
+	for name, c := range map[string]struct {
+		kept    upload
+		version string
+	}{
+		"another size":   {onNginx("last", lastNight), ""},
+		"too short":      {onNginx("x", lastNight), ""},
+		"not there yet":  {upload{}, ""},
+		"another ETag":   {onNginx("older", lastNight), now.etag},
+		"empty till now": {onNginx("", lastNight), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(tonight.Add(time.Hour)))
+				for _, vault := range []upload{now, c.kept} {
+					ctx, _ := source.WithDoubt(t.Context(), "job")
+					reader, got := &source.Reader{Source: keptBefore(t, c.kept, vault, map[string]bool{}), ChunkSize: 2}, make([]byte, 2)
+					err := reader.Read(ctx, dataset.File{Name: "f", Object: "/f", Size: 5, Version: c.version}, 2, got, nil)
+					if vault == now && (err != nil || string(got) != "we") || vault != now && !source.Fatal(err) {
+						t.Errorf("of %q it read %q: %v", vault.text, got, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAFileIsFoundEmptyWhereItsHeadWent(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(tonight.Add(time.Hour)))
+		src := keptBefore(t, onNginx("old", lastNight), onNginx("", tonight), map[string]bool{})
+		if f, err := src.Stat(source.WithBypass(t.Context(), "key"), "f"); err != nil || f.Size != 0 {
+			t.Errorf("it has %d bytes: %v", f.Size, err)
+		}
+	})
+}
+
+func TestAProxyMayDropTheLengthOfAnEmptyFile(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(tonight.Add(time.Hour)))
+		for _, file := range []upload{onNginx("", tonight), onNginx("new", tonight)} {
+			f, err := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodHead {
+					file.ServeHTTP(w, r)
+					return
+				}
+				w.Header().Set("ETag", file.etag)
+				w.Header().Set("Accept-Ranges", "bytes")
+			}).Stat(t.Context(), "f")
+			if file.text == "" && (err != nil || f.Size != 0) || file.text != "" && !source.Fatal(err) {
+				t.Errorf("%q has %d bytes: %v", file.text, f.Size, err)
+			}
+		}
+	})
+}
