@@ -16,6 +16,7 @@ So a cache's old or withdrawn version passed among new files, and a marker vouch
 | **One more `HEAD`, with a new query, once the hashes are known** | Chosen. The web backend notes the versions in doubt, and `source.CheckCaches` asks about those that no hash judges |
 
 A file that differs is refused, since its reads would come from the same cache. A manifest is fetched past the cache instead.
+At first that was done only once a cache had shown itself, which [gave wrong copies](bugs/caddy-hides-nginx-cache.md). Now a manifest, the seal beside the data and an unlisted marker are always asked for past it.
 
 `staleAmong` was to go, but stays. No query bypasses nginx's `open_file_cache`, so there the index's times are the only evidence.
 They now also refuse a file of nginx's own, by itself and in either direction, if no zone explains its time.
