@@ -9,7 +9,7 @@
 **Fix.** A list or a named seal is always asked for with `mete-fresh`, and the guess is deleted. If the server refuses the query, the plain answer still counts.
 For files with no hash, every `Server` header is now read.
 
-**Cost.** A named seal takes one more `HEAD` in each look. A URL that takes no query costs one refused request in each look, and some seconds if it fails with a status such as 500.
+**Cost.** A named seal takes one more `HEAD` in each look. A URL that takes no query costs one refused request in each look, and some seconds if it fails with a status such as 500. With `--marker` that is about a minute.
 
 **Test.** `TestAManifestIsFetchedPastACache` and `TestACacheIsKnownByAnyServerThatItsAnswerNames` in internal/resolve.
 

@@ -11,3 +11,6 @@
 **Cost.** If the file has really changed, the error comes a few requests later. One of those is billed if the server sent bytes.
 
 **Test.** `TestAReadThatGetsAnotherVersionIsRepeatedPastTheCache` in internal/source/web.
+
+**Tried.** The first version kept the older retry of a 412 within each of the two tries. Behind a balancer whose servers have different ETags, most reads then got through by luck,
+so one peer failed late and the others waited for it. The two retries are now one (`TestAReadOfAnotherVersionIsNotTriedOften`).

@@ -143,3 +143,19 @@ func TestAProxyMayDropTheLengthOfAnEmptyFile(t *testing.T) {
 		}
 	})
 }
+
+// Behind a balancer, many tries would let most reads through, and so fail one peer late while the others wait for it.
+func TestAReadOfAnotherVersionIsNotTriedOften(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		requests := 0
+		src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			requests++
+			onNginx("old", lastNight).ServeHTTP(w, r)
+		})
+		ctx, _ := source.WithDoubt(t.Context(), "job")
+		if _, err := src.Open(ctx, dataset.File{Name: "f", Object: "/f", Size: 3, Version: onNginx("new", tonight).etag}, 0, 3); !source.Fatal(err) || requests > 3 {
+			t.Errorf("after %d requests: %v", requests, err)
+		}
+	})
+}
