@@ -80,7 +80,9 @@ func (r recording) joinLines() {
 		kind := treeField{at.folder, at.field.ofItsFolder()}
 		ofFolder, _ := r.within(at.folder, at.folder, kind.field)
 		isWider := at.field.IsMode() && u.value.number&^ofFolder.number&0o066 != 0 // so the folder has not had the same change
-		recursive[kind] = recursive[kind] || u.explained >= leastRecursive
+		trees, _ := r.inherited(at.folder)
+		revises := at.field == DefaultACL && trees[DefaultACL].set // however few the folders are, since a new one takes its parent's list
+		recursive[kind] = recursive[kind] || u.explained >= leastRecursive || revises
 		refuted[kind] = refuted[kind] || u.contradicted || u.opens && (u.differs || isWider)
 	}
 	joined := map[treeField]bool{}

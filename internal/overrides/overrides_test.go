@@ -266,3 +266,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestARevokedDefaultListReachesNoLaterFolder(t *testing.T) {
+	names := []string{"/", "README", "raw/", "raw/deep/", "raw/a", "raw/b", "raw/c", "raw/d"}
+	for _, tree := range []string{"**", "raw/**"} {
+		rs := record(t, parse(t, tree+" default-acl=u::rwx,u:7:rwx,g::r-x,m::rwx,o::r-x"), names, func(name string, a *disk.Access) {
+			if strings.HasPrefix(name, "raw/") {
+				a.DefaultACL = ""
+			}
+		})
+		if rs.Apply(plain("raw/later/")).DefaultACL != "" {
+			t.Errorf("it gets one from\n%s", rs.Text())
+		}
+	}
+}
