@@ -64,6 +64,18 @@ func (a Access) ForFolder() Access {
 	return folder
 }
 
+// Passage returns the access of a file that is open in every way to those who can enter a folder with access a, and to nobody else.
+func (a Access) Passage() Access {
+	file := Access{Perm: a.Perm&AllExec*7 | 0o700, Owner: a.Owner, Group: a.Group}
+	if rights, _ := a.rights(); a.ACL != "" {
+		for who, may := range rights {
+			rights[who] = may & fs.FileMode(Enter) * 7
+		}
+		file.ACL = BeyondMode(file.encode(rights))
+	}
+	return file
+}
+
 // NamingOwner returns an access whose list names the owner, who so keeps their rights if another user comes to own the file.
 func (a Access) NamingOwner() Access {
 	rights, _ := a.rights()

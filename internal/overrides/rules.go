@@ -134,6 +134,9 @@ type Rules struct {
 // Changed reports whether Record has changed the rules since they were parsed.
 func (rs *Rules) Changed() bool { return rs.changed }
 
+// Empty reports whether there is no rule.
+func (rs *Rules) Empty() bool { return len(rs.selected) == 0 }
+
 func (rs *Rules) rule(s selector) (r Rule) {
 	if l := rs.selected[s]; l != nil {
 		return l.rule
@@ -168,13 +171,13 @@ type Entry struct {
 	Folder bool
 	// Base is the access that the entry has where no rule says otherwise.
 	Base disk.Access
-	// Capped means that Base came from its folder's default access list. A rule for a tree can then only narrow the mode and the lists; but see ceiling.go.
+	// Capped means that Base came from its folder's default access list, or from a name that was more closed. A rule for a tree can then only narrow the mode and the lists; but see ceiling.go.
 	Capped bool
 }
 
 // Apply returns the access that the operator allows to an entry.
 func (rs *Rules) Apply(e Entry) disk.Access {
-	if len(rs.selected) == 0 {
+	if rs.Empty() {
 		return e.Base
 	}
 	trees, _ := rs.inherited(e.Name)

@@ -5,6 +5,7 @@ import (
 
 	"mete/internal/chmodwatch"
 	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // An agent has the kernel watch the copy in use, so that a file which is closed and then deleted comes back closed.
@@ -40,6 +41,14 @@ func (o *Overrides) cover(out string, grants func(func(string, grant) bool)) err
 			}
 		}
 	})
+}
+
+// Touched returns a function that reports whether an access in a copy may have changed since this call.
+func (o *Overrides) Touched(out string) func() bool {
+	defer o.lock()()
+	w := o.watchOf(state.Located(out))
+	before := w.News()
+	return func() bool { return w == nil || w.News() != before }
 }
 
 func (o *Overrides) keepWatches(latest int) {

@@ -33,8 +33,8 @@ type accessPlan struct {
 	lastIDs func() []uint64 // of the last copy's files, under whatever name, in order
 	// withheldByID has the bits that the source has taken from those files.
 	withheldByID func() map[uint64]fs.FileMode
-	withdrawn    func() map[disk.Access]func() lookalikes // see renamed.go
-	newFile      func() (disk.Access, error)              // probeNew, once
+	renames      *renames
+	newFile      func() (disk.Access, error) // probeNew, once
 	newFolder    func() (disk.Access, error)
 	stageListed  bool // the state folder has a default list, which took the umask's place on the stage
 	mu           sync.Mutex
@@ -84,7 +84,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err erro
 			return p.addFile(fsys, file)
 		})
 	}
-	p.lastIDs, p.withheldByID, p.withdrawn = nil, nil, nil // they are large
+	p.lastIDs, p.withheldByID, p.renames = nil, nil, nil // they are large
 	return p, err
 }
 
@@ -187,7 +187,10 @@ func (p *accessPlan) separateShared() error {
 }
 
 func (p *accessPlan) indexLast() {
-	p.withdrawn = sync.OnceValue(p.indexWithdrawn)
+	p.renames = &renames{last: p.last, rules: p.last.rules.Rules, top: p.files.stage, stays: func(name string, _ grant) bool {
+		file, listed := p.files.index.Find(name)
+		return listed && p.kept[file]
+	}}
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
 		for _, g := range p.last.grants.All() {
 			ids = append(ids, g.ID)
@@ -246,6 +249,10 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info, ha
 	g, err := p.handedOn(fsys, name, info, have)
 	if err != nil {
 		return false, err
+	} else if g.Folder {
+		p.renames.ways.add(name, p.last.rules.Apply(g.entry(name)))
+	} else if p.lastAt && !p.repair {
+		g = p.renames.limit(fsys, name, g)
 	}
 	g = g.withSource(p.sourceMode(name, g.Folder), true)
 	due, ready := g.due(name, p.last.rules.Rules), true
@@ -333,9 +340,6 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		}
 		g.Base, g.Capped = g.Base.Within(parent.Left, folder), parent.Left.DefaultACL != ""
 		g.Base.ACL = disk.BeyondMode(g.Base.ACL)
-		if p.lastAt && !folder && info.Links == 1 {
-			g.Base = p.asCopied(name, g, info.Size)
-		}
 		if p.lastAt || !folder && info.Links > 1 {
 			return p.asNew(name, g, parent.Left)
 		}

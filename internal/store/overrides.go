@@ -246,8 +246,10 @@ func (o *Overrides) Admit(out, other string, foreign bool) error {
 	}
 	if foreign {
 		err = c.notice(scrutiny{elsewhere: other})
-	} else {
-		other, err = state.Locate(other)
+	} else if other, err = state.Locate(other); err == nil {
+		if last, _ := o.open(other, Policy{}); last != nil { // it may be gone
+			c.limitAsIn(last, c.rules.Rules)
+		}
 	}
 	if err != nil {
 		return err
@@ -291,7 +293,7 @@ func (o *Overrides) Watch(out string, thorough bool) error {
 	} else if news.Any && c.rules.saved() {
 		o.watchOf(out).Forget(news)
 	}
-	if err = o.partOpened(c); string(c.rules.contents) != o.seen.rules {
+	if err = o.partOpened(c); string(c.rules.contents) != o.seen.rules || !c.rules.saved() { // a closing needs no room on the disk
 		for _, other := range c.others() {
 			err = errors.Join(err, c.closeLikewise(other))
 		}

@@ -64,3 +64,22 @@ func TestAGrantHoldsOnADiskWithNoRoomToSpareForCopies(t *testing.T) {
 		equal(t, "an older copy's mode after a closing", look(copies[0]).Perm, 0o400)
 	}
 }
+
+func TestAClosingReachesTheOtherVersionsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if !mayMount(t) {
+		return
+	}
+	v := newLinkedVersions(t, "", 1)
+	old := v.release(map[string]byte{"f": 1})
+	v.useLatest()
+	v.release(map[string]byte{"f": 2})
+	v.useLatest()
+	full := state.Dir(v.Out) // which has the overrides
+	must(t, syscall.Mount("none", full, "tmpfs", 0, "size=4k,mode=700"))
+	t.Cleanup(func() { must(t, syscall.Unmount(full, syscall.MNT_DETACH)) })
+	v.rule("# This takes all the room.")
+	must(t, os.Chmod(v.inUse+"/f", 0o600))
+	equal(t, "the want of room is reported", disk.Full(v.Watch(v.inUse, true)), true)
+	v.hasModes(old, map[string]fs.FileMode{"f": 0o600})
+}

@@ -302,6 +302,7 @@ func (c *standing) closeLikewise(out string) error {
 	if idle == nil {
 		return err
 	}
+	idle.limitAsIn(c, c.rules.Rules)
 	changed, err := rewriteGrants(idle.fs, idle.grants, func(fsys disk.FS, name string, g grant) (grant, error) {
 		if g.Unknown {
 			return g, c.closeUnrecorded(fsys, idle, name)
@@ -350,30 +351,6 @@ func (c *standing) closeUnrecorded(fsys disk.FS, idle *standing, name string) er
 		_, err = idle.change(fsys, name, g, closed, false)
 	}
 	return unlessDenied(err)
-}
-
-// closeAdded narrows what is in the copy but is not mete's, such as a hook's index, to the overrides and to its namesake in another folder.
-func (c *standing) closeAdded(other string) error {
-	return disk.WalkReachable(c.fs, c.out, func(fsys disk.FS, name string, _ disk.Info) error {
-		if _, own := c.grants.Get(name); own {
-			return nil
-		}
-		info, have, found, _ := accessAt(fsys, c.out, name)
-		if !found {
-			return nil
-		}
-		g := grant{Folder: info.Type.IsDir(), Base: have, ID: info.ID, Left: have}
-		closed := c.rules.Apply(g.entry(name)) // whose group counts, or the new one would be shut out of the index
-		closed.Perm &= have.Perm
-		if namesake, a, found, _ := accessAt(fsys, other, name); found {
-			closed = narrowed(closed, a.Succeeding(namesake.Type.IsDir(), g.Folder))
-		}
-		if closed == have {
-			return nil
-		}
-		_, err := c.change(fsys, name, g, closed, false)
-		return unlessDenied(err)
-	})
 }
 
 func unlessDenied(err error) error {
