@@ -161,6 +161,24 @@ func (s *versions) closeAsLast(v version) error {
 	return o.Admit(s.path(v), s.path(last), false)
 }
 
+// closeAround is closeAsLast before Current is moved to v, and once more afterwards if the operator has changed anything in between.
+func (s *versions) closeAround(v version, move func() error) error {
+	touched := func() bool { return false }
+	if last := s.lastShown(); last != v && last != (version{}) {
+		o, err := s.overrides()
+		if err != nil {
+			return err
+		}
+		touched = o.Touched(s.path(last))
+	}
+	if err := cmp.Or(s.closeAsLast(v), s.closeAsElsewhere(v)); err != nil {
+		return err
+	} else if err := move(); err != nil || !touched() {
+		return err
+	}
+	return s.closeAsLast(v)
+}
+
 // shutAfterTurn reports whether the top of a version has had a chmod since Current was turned to another. An operator who
 // rolls back and at once shuts the bad version does not mean to shut the good one.
 func (s *versions) shutAfterTurn(v version) bool {

@@ -235,15 +235,16 @@ func (s *versions) showLocked(c choice) error {
 		return errPinned
 	}
 	v := c.version()
-	if err := cmp.Or(s.closeAsLast(v), s.closeAsElsewhere(v)); err != nil {
-		return err
-	}
 	r.Next = c
-	if err := s.write(r); err != nil {
-		return err
-	} else if err := s.offer(v, true); err != nil {
-		return err
-	} else if err := s.replaceLink(Current, s.publicName(v)); err != nil {
+	err = s.closeAround(v, func() error {
+		if err := s.write(r); err != nil {
+			return err
+		} else if err := s.offer(v, true); err != nil {
+			return err
+		}
+		return s.replaceLink(Current, s.publicName(v))
+	})
+	if err != nil {
 		return err
 	}
 	if r.Chosen, r.Next = c, (choice{}); r.Last != c.Version {
