@@ -28,7 +28,8 @@ func (l *Leaver) record(kind byte, members ...int) {
 
 // Recover takes up the Leaver's own among some records. It comes after the State's Recover, and before the first Step.
 func (l *Leaver) Recover(records [][]byte) {
-	var d Debts
+	d := l.debts // the record has only these three lists, so the rest stays as it was handed over
+	d.Members, d.Excused, d.Finished = nil, nil, nil
 	needs := map[int]bool{}
 	for _, r := range records {
 		if len(r) < 2 || r[0] != verify.LeaveRecord || l.State.Follows() {
