@@ -42,6 +42,7 @@ var notBugs = map[string]kind{
 	"unseen-power-cut-hides-edit":       assumption("A1"),
 	"paused-upload-is-copied":           assumption("A2"),
 	"liars-move-in-mid-night":           assumption("A3"),
+	"unseen-chmod-dies-with-file":       assumption("A4"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
 
 	"mirrored-buckets-split-fleet":    limit,
@@ -61,6 +62,7 @@ var notBugs = map[string]kind{
 	"rekey-strands-hashless-follower": limit,
 
 	"lost-witnesses-hide-crash":      limit,
+	"follower-invents-a-node":        limit,
 	"unheard-goodbye-counts-as-down": limit,
 	"flip-convicts-honest-peer":      limit,
 	"stale-cache-convicts-peer":      limit,

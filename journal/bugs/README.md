@@ -1154,19 +1154,19 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [cached-weak-etag-refuses-sound-file](cached-weak-etag-refuses-sound-file.md): A cache that kept Apache's weak ETag had a sound file refused
 - [caddy-hides-nginx-cache](caddy-hides-nginx-cache.md): A proxy hid nginx's cache, and the last list of checksums was believed
 - [chmod-during-switch-is-lost](chmod-during-switch-is-lost.md): A chmod just before a switch was lost
-- [chmod-of-deleted-file-is-lost](chmod-of-deleted-file-is-lost.md): A `chmod` is lost if its file is deleted before mete has seen it
+- [chmod-of-deleted-file-is-lost](chmod-of-deleted-file-is-lost.md): A `chmod` is lost if its file is deleted before mete has seen it (open)
 - [debtless-move-forgets-old-job](debtless-move-forgets-old-job.md): A node that moved to a new seal or roster while it waited for nobody forgot its old job
-- [early-kill-forgets-holder](early-kill-forgets-holder.md): With no roster, a `get` that is killed within a second of meeting a member forgets it
+- [early-kill-forgets-holder](early-kill-forgets-holder.md): With no roster, a `get` that is killed within a second of meeting a member forgets it (open)
 - [emptied-file-passes-open-file-cache](emptied-file-passes-open-file-cache.md): A list of checksums excused a file that a cache served as empty
 - [emptied-summed-file-fails-behind-cache](emptied-summed-file-fails-behind-cache.md): Behind a cache, a file that had become empty failed its checksum for good
 - [empty-file-fails-apache-proxy](empty-file-fails-apache-proxy.md): Behind Apache's proxy, an empty file failed every sync
 - [exact-index-fails-behind-cache](exact-index-fails-behind-cache.md): Behind a cache, an index with exact times failed a sound release
-- [forged-repair-fails-follower](forged-repair-fails-follower.md): A follower whose repair fails its file's checksum does not try again
+- [forged-repair-fails-follower](forged-repair-fails-follower.md): A follower whose repair fails its file's checksum does not try again (open)
 - [full-disk-keeps-old-versions-open](full-disk-keeps-old-versions-open.md): On a full disk, a chmod did not reach the kept versions
-- [invented-nodes-count-as-down](invented-nodes-count-as-down.md): Liars can invent a node that `mete status` counts as down
+- [invented-nodes-count-as-down](invented-nodes-count-as-down.md): Liars can invent a node that `mete status` counts as down (open)
 - [listed-marker-comes-from-cache](listed-marker-comes-from-cache.md): A cache answered for a marker that the list of checksums named
 - [own-file-gains-readers](own-file-gains-readers.md): A switch gave the node's own files to new readers
 - [rename-opens-closed-file](rename-opens-closed-file.md): Three kinds of rename still opened a closed file
 - [resized-file-fails-seal-behind-cache](resized-file-fails-seal-behind-cache.md): Under a seal, a cache that had a file at another size failed every sync
 - [revoked-default-acl-returns](revoked-default-acl-returns.md): A revoked default ACL came back in a new folder
-- [root-writes-through-hard-link](root-writes-through-hard-link.md): A write by root to one version's file changes every version that shares it
+- [root-writes-through-hard-link](root-writes-through-hard-link.md): A write by root to one version's file changes every version that shares it (open)
