@@ -47,6 +47,12 @@ func (j *Job) SharesUnitedJob(other wire.Terms) (shares, united bool) {
 	return shares, shares && tag == j.unitedVersions()
 }
 
+// Gathers reports whether this is the united job of another node's ordinary one.
+func (j *Job) Gathers(other wire.Terms) bool {
+	_, only := j.OtherVersions(other)
+	return only && j.AnyVersion && other[termUnited] == j.unitedVersions()
+}
+
 // RingSeed decides which members stay for each other. It is the same for all mirrors and for their united job,
 // or a member could leave without a word to a partner that it had only in another of those.
 func (j *Job) RingSeed() dataset.Hash {

@@ -77,8 +77,11 @@ func (n *Node) onFleetDone() {
 		n.stop(n.failure)
 	} else if n.cfg.Linger == UntilFleetDone {
 		n.workers.Go(func() {
-			n.loans.stayForBorrowers()
-			n.leave()
+			if n.loans.stayForBorrowers(); n.staysForKin() {
+				n.onlyKinLeft.Store(true)
+			} else {
+				n.leave()
+			}
 		})
 	}
 }

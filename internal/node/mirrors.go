@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,9 @@ import (
 
 	"mete/internal/fleet"
 	"mete/internal/mesh"
+	"mete/internal/protocol"
 	"mete/internal/protocol/step"
+	"mete/internal/wire"
 )
 
 // kin are the nodes met in other jobs that share this one's united job, and whether each was in that already. All followers count as step.Follower.
@@ -38,6 +41,55 @@ func (k kin) members() (all, moved int) {
 	return all, moved
 }
 
+// noteKin keeps the names of a few kin in a fleet with no roster, and where each can be called. A caller says that in its next message.
+func (n *Node) noteKin(l *mesh.Link, hello *wire.Hello) {
+	const most = 16
+	if shares, _ := n.job.SharesUnitedJob(hello.Terms); !shares || !n.job.Seats {
+		return
+	}
+	n.mu.Lock()
+	if n.kinAt == nil {
+		n.kinAt = map[string]string{}
+	}
+	if _, known := n.kinAt[l.Remote.Name]; !known && len(n.kinAt) < most {
+		n.kinAt[l.Remote.Name] = ""
+	}
+	if n.mu.Unlock(); l.Dialed {
+		n.placeKin(l.Remote.Name, l.Address)
+	}
+}
+
+func (n *Node) placeKin(name, address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if _, isKin := n.kinAt[name]; isKin {
+		n.kinAt[name] = address
+	}
+}
+
+// staysForKin reports whether this is a get that has met kin which are on no roster. They are nobody's partners, and cannot say from
+// their own jobs whether they have finished. So this node does not leave from here, but moves to the united job and stays for them there.
+// Where peers may lie, only members could convince them.
+func (n *Node) staysForKin() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, met := n.kin[step.Follower]
+	return met && n.cfg.Linger == UntilFleetDone && !(n.job.Declaration.Byzantine && n.cfg.Follows())
+}
+
+// AddKin adds those kin to the debts that a stopped node hands to the united job. All get time to follow, and those with no roster become partners.
+func (n *Node) AddKin(d *protocol.Debts) {
+	if !n.staysForKin() {
+		return
+	}
+	d.Followers = true
+	for _, address := range n.kinAt {
+		if address != "" { // its ID is unknown, and any will do that no other partner has
+			d.Holders = append(d.Holders, wire.Holder{ID: rand.Int64(), Node: wire.Node{Address: address}})
+		}
+	}
+}
+
 // ShouldUnite reports whether this node should move to the job that leaves out its files' versions. It does if another node has
 // moved there, or if it has met a reader of another mirror and cannot otherwise finish or exit.
 //
@@ -49,6 +101,8 @@ func (n *Node) ShouldUnite() bool {
 	n.mu.Unlock()
 	if len(met) == 0 {
 		return false
+	} else if n.onlyKinLeft.Load() {
+		return true
 	}
 	s := n.Status()
 	apart, moved := met.members()

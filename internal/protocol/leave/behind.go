@@ -22,13 +22,14 @@ func (l *Leaver) hearBehind(event step.Event) {
 		return
 	}
 	var about dataset.Hash
+	var mirrored bool // it has yet to come to this united job, and learns of that by the greetings
 	switch m := e.Message.(type) {
 	case *wire.Hello:
-		about = m.Job
+		about, mirrored = m.Job, l.State.Job.Gathers(m.Terms)
 	case *wire.Poll:
 		about = m.Job
 	}
-	if about != l.State.Job.FleetID() && slices.Contains(l.debts.Jobs, about) {
+	if mirrored || about != l.State.Job.FleetID() && slices.Contains(l.debts.Jobs, about) {
 		l.behindUntil = l.now + goneAfter
 	}
 }
