@@ -62,6 +62,9 @@ func (f File) EqualButTime(other File) bool {
 	return f == other
 }
 
+// MovedTime stands for Written where a manifest names the bytes of an object that has been written again. It is no version's time.
+const MovedTime = 1
+
 // HiddenWrite returns Written if ModTime is the uploader's, and otherwise 0.
 func (f File) HiddenWrite() uint32 {
 	if behind := int64(f.Written) - f.ModTime/1e9; behind >= -1 && behind <= 1 { // a listing may round the other way

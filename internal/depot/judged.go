@@ -77,6 +77,9 @@ func JudgementOf(j *job.Job, p Policy, retractions []facts.Retraction) Judgement
 	fmt.Fprintf(h, "%x %+v %t %d\n", j.ID, t, j.Mirrored, refuted)
 	return Judgement(h.Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
 		h.Hex(f.Name).Quoted(f.Checksum.Algorithm()).Quoted(f.Checksum.Sum()).Flag(f.Checksum.Presumed()).End()
+		if f.Written != 0 && !f.Timed && f.Checksum.Trusted() && len(j.SealPages) == 0 { // see Judge.TiesToVersion
+			h.Number(int64(f.Written)).End()
+		}
 	}).Sum())
 }
 

@@ -86,9 +86,17 @@ func (j *Judge) sameVersion(file int, f Fact) bool {
 }
 
 // TiesToVersion reports whether a fact says that its bytes are those of a file's version, and not only that they have its hash.
+// A trusted hash lets a job use the bytes of another host or time of writing. It may be stale, so it counts for nothing here.
 func (j *Judge) TiesToVersion(file int, f Fact) bool {
 	why := f.Why
-	return f.Len > 0 && !why.Mirrored && !why.Guessed && !why.Unpinned && j.Same(file, f) && !j.void(f)
+	return f.Len > 0 && !why.Mirrored && !why.Guessed && !why.Unpinned && j.Same(file, f) && j.sameHost(file, f) && j.sameTime(file, f) && !j.void(f)
+}
+
+// sameTime reports whether a fact has the file's time of writing, as a job with no manifest would ask.
+func (j *Judge) sameTime(file int, f Fact) bool {
+	was, is := *f.File, j.job.Files.At(file)
+	was.Object, is.Timed = is.Object, is.Written != 0
+	return is.Written != dataset.MovedTime && was.Same(is)
 }
 
 // Stale reports whether a fact shows that a file has a new version and its old hash. Until the vault has been read,
@@ -121,10 +129,15 @@ func Relabelled(was, is dataset.File) bool {
 // AtEndpoint joins a bucket to its store, in a host's name.
 const AtEndpoint = " at "
 
-// hasHost reports whether a fact's version means the same at the job's host. Earlier releases recorded a bucket without its store, or no host at all.
+// hasHost reports whether the job may use a fact from the host that it names.
 func (j *Judge) hasHost(file int, f Fact) bool {
-	is, host := j.job.Files.At(file), f.Why.Host
-	return host == j.Host || host == "" || j.Mirror || strings.HasPrefix(j.Host, host+AtEndpoint) || j.seal != 0 || is.Checksum.Trusted() || source.VersionIsUnique(is)
+	return j.sameHost(file, f) || j.seal != 0 || j.job.Files.Ref(file).Checksum.Trusted()
+}
+
+// sameHost reports whether a fact's version means the same at the job's host. Earlier releases recorded a bucket without its store, or no host at all.
+func (j *Judge) sameHost(file int, f Fact) bool {
+	host := f.Why.Host
+	return host == j.Host || host == "" || j.Mirror || strings.HasPrefix(j.Host, host+AtEndpoint) || source.VersionIsUnique(j.job.Files.At(file))
 }
 
 // overlaps reports whether a retraction may be about any of a fact's bytes. It does not compare objects, which --canonical renames.

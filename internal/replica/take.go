@@ -373,16 +373,16 @@ func (t *taking) keepChunks(piece int, x assembly) error {
 }
 
 // inherit marks the job with whatever weakens some bytes that it has taken.
-func (t *taking) inherit(v facts.Verdict) {
+func (b *fileImport) inherit(v facts.Verdict) {
 	if v.Exposed || v.Guess || v.ByHash || v.Risky || v.Open {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+		b.mu.Lock()
+		defer b.mu.Unlock()
 		marks := depot.Marks{Exposed: v.Exposed, Risky: v.Risky, Open: v.Open}
 		if v.Guess && v.Standing == facts.Settled || v.ByHash {
-			marks.Guessed = depot.NamesOf(t.is.Name)
+			marks.Guessed = depot.NamesOf(b.is.Name)
 		}
-		if t.marks = t.marks.Or(marks); v.Guess {
-			t.guessed.Add(t.file)
+		if b.marks = b.marks.Or(marks); v.Guess {
+			b.guessed.Add(b.file)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type way struct {
 	terms    depot.Judgement
 	finished bool // it goes on with a published copy
 	strays   []string
+	marks    depot.Marks // that the job gains with that copy
 }
 
 func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (w way, err error) {
@@ -53,7 +54,7 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (w way
 	own := last.storeID == j.ID
 	stays := own && (last.judged == w.terms || last.blank)
 	if err == nil && !stays && last.Published() && last.hasPiecesFor(j) {
-		if stays, err = last.upheld(ctx, j, p); stays && !own {
+		if stays, w.marks, err = last.upheld(ctx, j, p); stays && !own {
 			w.storedAs = last.host()
 		}
 	}
@@ -79,7 +80,7 @@ func Serves(ctx context.Context, out string, j *job.Job, p depot.Policy) bool {
 	if r == nil || !r.Published() || !r.hasPiecesFor(j) {
 		return false
 	}
-	upheld, _ := r.upheld(ctx, j, p)
+	upheld, _, _ := r.upheld(ctx, j, p)
 	return upheld
 }
 
@@ -99,8 +100,8 @@ func (r *Replica) host() *job.Job {
 
 var errNotUpheld = errors.New("the facts do not uphold a piece")
 
-// upheld reports whether j may take each piece in the journal of this finished copy as settled, with no more votes.
-func (r *Replica) upheld(ctx context.Context, j *job.Job, p depot.Policy) (bool, error) {
+// upheld reports whether j may take each piece in the journal of this finished copy as settled, with no more votes. If so, it returns the marks that j must then have.
+func (r *Replica) upheld(ctx context.Context, j *job.Job, p depot.Policy) (bool, depot.Marks, error) {
 	h := newImporter(j, p, r.out, placesOf(r.out, nil, nil, true), true)
 	defer h.close()
 	err := h.learn()
@@ -113,9 +114,9 @@ func (r *Replica) upheld(ctx context.Context, j *job.Job, p depot.Policy) (bool,
 		})
 	}
 	if errors.Is(err, errNotUpheld) {
-		return false, nil
+		return false, depot.Marks{}, nil
 	}
-	return err == nil, err
+	return err == nil, h.marks, err
 }
 
 // auditFile needs no bytes where a fact has the very root that the journal has. The node then holds the bytes to that root.
@@ -134,17 +135,21 @@ func (h *importer) auditFile(ctx context.Context, fsys disk.FS, file int, copy *
 		root, e := copy.rootOf(file, piece), h.job.Layout.Extent(file, piece)
 		if _, lost := copy.lost[piece]; lost || root == (dataset.Hash{}) {
 			continue
-		} else if roots := b.rootFacts(e); !slices.ContainsFunc(roots, func(f facts.Fact) bool { return f.Hash != root }) && upholds(b.judge(roots, nil)) {
-			continue
-		} else if err := b.findCandidates(ctx, fsys); err != nil {
-			return err
 		}
-		x, err := b.assemble(b.newSpan(piece, piece+1), e)
-		if err = errors.Join(err, b.refusal(x)); err != nil {
-			return err
-		} else if v := x.weakest(); v.Standing != facts.Settled || !v.Confirmed && facts.Signs(h.job) || h.job.ExtentRoot(e, x.data) != root {
-			return errNotUpheld
+		roots := b.rootFacts(e)
+		v := b.judge(roots, nil)
+		if slices.ContainsFunc(roots, func(f facts.Fact) bool { return f.Hash != root }) || !upholds(v) {
+			if err := b.findCandidates(ctx, fsys); err != nil {
+				return err
+			}
+			x, err := b.assemble(b.newSpan(piece, piece+1), e)
+			if err = errors.Join(err, b.refusal(x)); err != nil {
+				return err
+			} else if v = x.weakest(); v.Standing != facts.Settled || !v.Confirmed && facts.Signs(h.job) || h.job.ExtentRoot(e, x.data) != root {
+				return errNotUpheld
+			}
 		}
+		b.inherit(facts.Verdict{ByHash: v.ByHash})
 	}
 	return nil
 }
