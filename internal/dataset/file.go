@@ -62,7 +62,7 @@ func (f File) EqualButTime(other File) bool {
 	return f == other
 }
 
-// MovedTime stands for Written where a manifest names the bytes of an object that has been written again. It is no version's time.
+// MovedTime stands for Written where a seal names the bytes of an object that has been written again. It is no version's time.
 const MovedTime = 1
 
 // HiddenWrite returns Written if ModTime is the uploader's, and otherwise 0.

@@ -20,7 +20,7 @@ import (
 // Marks are the ways in which all of a job's evidence is weaker than its terms say.
 type Marks struct {
 	Exposed bool  // some peer may have read pieces only once, over a path that it distrusts
-	Guessed Names // some peer has taken pieces of these files from another file, version or folder, on the word of their checksum alone
+	Guessed Names // some peer has taken pieces of these files from another file, version, host or folder, on the word of their checksum alone
 	Risky   bool  // this peer has taken pieces from quorums that rested on the reader orders
 	Open    bool  // some peer may have taken pieces on the word of a node that is on no roster
 }
@@ -31,9 +31,15 @@ type Names [32]uint32
 
 // NamesOf returns the set that has one name.
 func NamesOf(name string) (s Names) {
-	place := xxh3.HashString(name)
-	s[place/32%uint64(len(s))] = 1 << (place % 32)
+	word, bit := PlaceOf(name)
+	s[word] = bit
 	return s
+}
+
+// PlaceOf returns the word of a Names that has a name, and its bit there.
+func PlaceOf(name string) (word int, bit uint32) {
+	place := xxh3.HashString(name)
+	return int(place / 32 % uint64(len(Names{}))), 1 << (place % 32)
 }
 
 // Has reports whether a name may have been added.
@@ -77,10 +83,16 @@ func JudgementOf(j *job.Job, p Policy, retractions []facts.Retraction) Judgement
 	fmt.Fprintf(h, "%x %+v %t %d\n", j.ID, t, j.Mirrored, refuted)
 	return Judgement(h.Files(j.Files, func(h *dataset.LineHash, f *dataset.File) {
 		h.Hex(f.Name).Quoted(f.Checksum.Algorithm()).Quoted(f.Checksum.Sum()).Flag(f.Checksum.Presumed()).End()
-		if f.Written != 0 && !f.Timed && f.Checksum.Trusted() && len(j.SealPages) == 0 { // see Judge.TiesToVersion
+		if HashHidesTime(j, f) {
 			h.Number(int64(f.Written)).End()
 		}
 	}).Sum())
+}
+
+// HashHidesTime reports whether a file's time of writing is left out of the job's name for the sake of its hash.
+// Runs that share the job may then have listed different times.
+func HashHidesTime(j *job.Job, f *dataset.File) bool {
+	return f.Written != 0 && !f.Timed && f.Checksum.Trusted() && len(j.SealPages) == 0
 }
 
 // NoteJudged records the terms for which a store's pieces have been judged, with the job's marks. It is durable no later than any piece that follows.

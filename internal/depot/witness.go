@@ -175,6 +175,7 @@ func (d *Depot) factAbout(g grounds) facts.Fact {
 func (d *Depot) Inherit(l Legacy) {
 	d.witness.proven, d.stays, d.copies = slices.Clone(l.Proven), l.Stays, l.Copies
 	d.witness.census = l.Census
+	d.witness.marks = d.witness.marks.Or(l.Marks)
 }
 
 // IsProvenPack reports whether a piece is a pack whose files have all come unread from a finished copy, with their facts.

@@ -179,6 +179,58 @@ func TestANewNodeTakesNoOldBytesFromOneThatHasNotNoticed(t *testing.T) {
 	})
 }
 
+// Two peers get an object under a manifest, which may then go stale. A newcomer takes it from them, and the manifest is dropped.
+func TestANewcomerKeepsOnlyWhatWasReadUnderItsTime(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ sealed, restarted, overwritten bool }{
+		"a true list":                     {},
+		"a stale list":                    {overwritten: true, restarted: true},
+		"peers that have not looked anew": {overwritten: true},
+		"a true seal":                     {sealed: true},
+		"a stale seal":                    {sealed: true, overwritten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				s, flags := newGateway(f), []string{"--skip-weak-checksums", "--beta", "0.5", "--linger", "1h"}
+				if out := filepath.Join(f.Dir, "seal"); c.sealed {
+					f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", out, "--chunk-size", fmt.Sprint(ChunkSize))
+					seal, err := os.ReadFile(out)
+					f.Must(err)
+					s.put(".mete.seal", seal)
+				} else {
+					flags = append(flags, "--checksums", s.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(s.uploaded))))
+				}
+				sync := func(peers Peers) {
+					for _, p := range peers {
+						s.start(p, "get", flags...)
+					}
+					peers.Await(DoneEvent)
+				}
+				stop := func(peers Peers) {
+					for _, p := range peers {
+						p.Stop()
+					}
+				}
+				if sync(f.Peers[:2]); c.overwritten {
+					s.put("a", Chunks(rewrittenChunks, "friday"))
+				}
+				if c.restarted {
+					stop(f.Peers[:2])
+					sync(f.Peers[:2])
+				}
+				sync(f.Peers[2:])
+				stop(f.Peers)
+				f.Must(os.RemoveAll(s.path(".mete.seal")))
+				s.sent.Store(0)
+				s.startAll("get", "--skip-weak-checksums", "--skip-unfit-seal")
+				if f.Peers.AwaitDone(); !c.overwritten && s.sent.Load() > 0 {
+					f.Errorf("%d bytes were read again", s.sent.Load())
+				}
+			})
+		})
+	}
+}
+
 func TestMirroredBucketsWithTheirOwnTimesShareAJob(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
 		s := newGateway(f)

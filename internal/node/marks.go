@@ -2,10 +2,14 @@ package node
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/depot"
 	"mete/internal/facts"
+	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/wire"
 )
@@ -40,6 +44,30 @@ func guessedMarks(names, told depot.Names) (marks []mark) {
 	return marks
 }
 
+// listedAs begins a mark which says what times of writing a peer has listed, where those are no part of the job's name.
+// The number of one word of a depot.Names follows, and then a hash of the times of the files in that word. It is not passed on.
+// A peer that has listed other times may get pieces of an object that has since been overwritten, so it takes that whole word as guessed.
+const listedAs = 'T'
+
+// timeMarks returns a job's listedAs marks. A united job needs none, since only their hashes name its bytes.
+func timeMarks(j *job.Job) (marks []mark) {
+	var sums [len(depot.Names{})]uint64
+	for f := range j.Files.Values() {
+		if depot.HashHidesTime(j, &f) && !j.AnyVersion {
+			word, _ := depot.PlaceOf(f.Name)
+			sums[word] += xxh3.HashStringSeed(f.Name, uint64(f.Written))
+		}
+	}
+	for word, sum := range sums {
+		if sum != 0 {
+			m := mark{listedAs, byte(word)}
+			copy(m[2:], binary.BigEndian.AppendUint64(nil, sum))
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
+
 // setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
 func (n *Node) setMarks(complete bool) {
 	for file := 0; file < n.job.Files.Len() && n.cfg.ReadTwice && !complete; file++ {
@@ -52,6 +80,7 @@ func (n *Node) setMarks(complete bool) {
 		n.marks = append(n.marks, readOnce)
 	}
 	n.marks = append(n.marks, guessedMarks(n.depot.Marks().Guessed, depot.Names{})...)
+	n.marks = append(n.marks, timeMarks(n.job)...)
 	if facts.TakesAnyWord(n.job) && !complete {
 		n.depot.Mark(depot.Marks{Open: true})
 	}
@@ -68,7 +97,7 @@ func (n *Node) heedMarks() {
 
 // sharesMark reports whether a mark concerns this peer's neighbours. Even among liars a hash settles pieces, and it may be stale.
 func (n *Node) sharesMark(m mark) bool {
-	return depot.SharesSums(n.job) || m[0] == guessed && n.job.Rule.Signed()
+	return depot.SharesSums(n.job) || (m[0] == guessed || m[0] == listedAs) && n.job.Rule.Signed()
 }
 
 // tellMarks sends them on a link, but not on an outbound visit, which gives no pieces. The lock is held.
@@ -86,6 +115,8 @@ func (n *Node) hearMark(m mark) {
 	var heard depot.Marks
 	if m[0] == guessed && int(m[1]) < len(heard.Guessed) {
 		heard.Guessed[m[1]] = binary.BigEndian.Uint32(m[2:])
+	} else if m[0] == listedAs && int(m[1]) < len(heard.Guessed) {
+		heard.Guessed[m[1]] = math.MaxUint32
 	} else if heard.Open = m == hearsay; !heard.Open {
 		m, heard.Exposed = readOnce, true
 	}
@@ -95,7 +126,7 @@ func (n *Node) hearMark(m mark) {
 		return
 	}
 	had := n.depot.Marks()
-	if n.depot.Mark(heard); m[0] == guessed {
+	if n.depot.Mark(heard); m[0] == guessed || m[0] == listedAs {
 		grown := guessedMarks(had.Or(heard).Guessed, had.Guessed)
 		if grown == nil {
 			return

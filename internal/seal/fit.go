@@ -23,6 +23,8 @@ type Fit struct {
 	Whole bool
 	// SkipsDenied is as in Subject.
 	SkipsDenied bool
+	// Retimed says that the seal has times of writing, and that some of Files have others.
+	Retimed bool
 	// Table is the seal, cut down to its table.
 	Table       dataset.File
 	PieceChunks int
@@ -75,7 +77,12 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
 		return nil, fmt.Errorf("the seal makes a link of %q, which would not lead to all that the vault serves there; run 'mete seal' again", lost[0])
 	}
-	return t.fit(dataset.ListOf(files), file, chunkSize)
+	retimed := t.index.Writes.Size > 0 && !t.holdsWrites(encodeWrites(files))
+	fit, err := t.fit(dataset.ListOf(files), file, chunkSize)
+	if err == nil {
+		fit.Retimed = retimed
+	}
+	return fit, err
 }
 
 var errOffline = errors.New("the seal was made without a URL, so no listing can show whether it is stale; " +
