@@ -53,6 +53,8 @@ type Config struct {
 	Retired func(peer int) bool
 	// Digested, if not nil, names the digest that the vault may send with reads of a piece's file; see step.DigestRumoured.
 	Digested func(piece int) wire.DigestTag
+	// ByHash, if not nil, reports whether this peer may have begun with bytes of a file that only its hash had led to. The vault may have others.
+	ByHash func(file int) bool
 	// Slice stands in for verify.SliceOf, if not 0, so that tests can have walks over a small job take many steps.
 	Slice int64
 	// Sizes, if not zero, says from what sizes zones and racks count. Small ones lay out a small fleet as a large one is.

@@ -280,7 +280,9 @@ func (s *State) convict(e *wire.Evidence) {
 		return
 	}
 	s.recordNote(e)
-	s.out.Emit(step.Accuse{Peer: peer, Evidence: e})
+	if s.accuses(e) {
+		s.out.Emit(step.Accuse{Peer: peer, Evidence: e})
+	}
 	s.changes.Notes = append(s.changes.Notes, wire.NoteID{Kind: wire.EvidenceNote, Peer: peer})
 	s.alarmed = true
 	s.caught()
