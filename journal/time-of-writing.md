@@ -17,7 +17,7 @@ Only the time moves, as it does when the same bytes are uploaded again. Only rea
 operator's hash names the bytes. The store's own sums do not count, as they come from the same record as the ETag.
 Each read is [held to it](bugs/midsync-overwrite-gives-blend.md).
 
-Under a manifest, an object whose time has moved gets [a time that matches none](bugs/restored-object-keeps-bad-release.md).
+Under a seal, an object whose time has moved gets [a time that matches none](bugs/restored-object-keeps-bad-release.md). Under a list, [the facts and the marks](bugs/list-ties-old-bytes-to-new-version.md) keep the times apart.
 A record of dea0d410 has no such time. Its mtime stands in, [unless that is the uploader's](bugs/reused-seal-misses-overwrite.md).
 
 **It replaced** the comparison of shares, its count of reads, two notes of times, and the refusal of unsummed objects.

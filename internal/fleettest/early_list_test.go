@@ -5,16 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/knownbug"
 	"mete/internal/node"
 )
 
-// The list gives "stable" the hash of "next" before the vault has promoted that. Three members take it from their own copies, and the fourth reads the vault.
+// The list gives "stable" the hash of "next" before the vault has promoted that. Four members take it from their own copies, and two read the vault.
 func TestAnEarlyListConvictsNoReader(t *testing.T) {
-	Run(t, 4, func(f *Fleet) {
+	Run(t, 6, func(f *Fleet) {
 		next, more := Chunks(30, "next"), Chunks(30, "more")
 		listed := map[string][]byte{"next": next, "stable": next, "more": more}
 		listing := func(names ...string) []string {
@@ -22,10 +24,10 @@ func TestAnEarlyListConvictsNoReader(t *testing.T) {
 			for _, name := range names {
 				sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(listed[name]), name)
 			}
-			return []string{"--faults", "byzantine", "--beta", "0.25", "--linger", "1h", "--checksums", f.WriteFile("SUMS", sums)}
+			return []string{"--faults", "byzantine", "--beta", "0.34", "--linger", "1h", "--checksums", f.WriteFile("SUMS", sums)}
 		}
 		f.Vault.Put("next", next)
-		old, reader := f.Peers[:3], f.Peers[3]
+		old, reader, late := f.Peers[:4], f.Peers[4], f.Peers[5]
 		old.Get(listing("next")...)
 		old.AwaitDone()
 		for _, p := range old {
@@ -37,13 +39,18 @@ func TestAnEarlyListConvictsNoReader(t *testing.T) {
 		early := listing("stable", "more")
 		reader.Get(early...).Await(`"event":"saved"`)
 		old.Get(early...)
+		late.Get(early...)
 		f.Peers.Await(DoneEvent)
 		time.Sleep(5 * time.Second) // of the fleet's own time
-		for _, p := range old {
+		var filed error
+		for _, p := range f.Peers {
 			dossiers, _ := os.ReadDir(node.EvidenceDir(p.Out))
-			if convicts := p.Events(event.Convicted); len(convicts)+len(dossiers) > 0 {
+			if convicts := p.Events(event.Convicted); len(convicts) > 0 || len(dossiers) > 0 && slices.Contains(old, p) {
 				f.Errorf("%s has %d convictions and %d dossiers", p.Name, len(convicts), len(dossiers))
+			} else if len(dossiers) > 0 {
+				filed = fmt.Errorf("%s has filed a dossier", p.Name)
 			}
 		}
+		knownbug.Expect(f.T, "early-list-convicts-honest-reader", filed)
 	})
 }

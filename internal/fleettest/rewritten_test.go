@@ -182,21 +182,26 @@ func TestANewNodeTakesNoOldBytesFromOneThatHasNotNoticed(t *testing.T) {
 // Two peers get an object under a manifest, which may then go stale. A newcomer takes it from them, and the manifest is dropped.
 func TestANewcomerKeepsOnlyWhatWasReadUnderItsTime(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ sealed, restarted, overwritten bool }{
+	for name, c := range map[string]struct{ sealed, restarted, overwritten, sealPutAgain bool }{
 		"a true list":                     {},
 		"a stale list":                    {overwritten: true, restarted: true},
 		"peers that have not looked anew": {overwritten: true},
 		"a true seal":                     {sealed: true},
 		"a stale seal":                    {sealed: true, overwritten: true},
+		"a stale seal that is put again":  {sealed: true, overwritten: true, sealPutAgain: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, 3, func(f *Fleet) {
 				s, flags := newGateway(f), []string{"--skip-weak-checksums", "--beta", "0.5", "--linger", "1h"}
-				if out := filepath.Join(f.Dir, "seal"); c.sealed {
-					f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", out, "--chunk-size", fmt.Sprint(ChunkSize))
+				out := filepath.Join(f.Dir, "seal")
+				putSeal := func() {
 					seal, err := os.ReadFile(out)
 					f.Must(err)
 					s.put(".mete.seal", seal)
+				}
+				if c.sealed {
+					f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", out, "--chunk-size", fmt.Sprint(ChunkSize))
+					putSeal()
 				} else {
 					flags = append(flags, "--checksums", s.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(s.uploaded))))
 				}
@@ -214,7 +219,10 @@ func TestANewcomerKeepsOnlyWhatWasReadUnderItsTime(t *testing.T) {
 				if sync(f.Peers[:2]); c.overwritten {
 					s.put("a", Chunks(rewrittenChunks, "friday"))
 				}
-				if c.restarted {
+				if c.sealPutAgain {
+					putSeal()
+				}
+				if c.restarted || c.sealPutAgain {
 					stop(f.Peers[:2])
 					sync(f.Peers[:2])
 				}
@@ -223,7 +231,14 @@ func TestANewcomerKeepsOnlyWhatWasReadUnderItsTime(t *testing.T) {
 				f.Must(os.RemoveAll(s.path(".mete.seal")))
 				s.sent.Store(0)
 				s.startAll("get", "--skip-weak-checksums", "--skip-unfit-seal")
-				if f.Peers.AwaitDone(); !c.overwritten && s.sent.Load() > 0 {
+				if c.sealPutAgain {
+					var wrong error
+					f.Peers.Await(DoneEvent)
+					if sum, _ := TreeSum(f.Peers[2].Out); sum != f.Vault.Sum() {
+						wrong = errors.New("the newcomer says done with the old bytes")
+					}
+					knownbug.Expect(f.T, "late-seal-hides-rewritten-object", wrong)
+				} else if f.Peers.AwaitDone(); !c.overwritten && s.sent.Load() > 0 {
 					f.Errorf("%d bytes were read again", s.sent.Load())
 				}
 			})
