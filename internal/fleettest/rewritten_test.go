@@ -231,14 +231,7 @@ func TestANewcomerKeepsOnlyWhatWasReadUnderItsTime(t *testing.T) {
 				f.Must(os.RemoveAll(s.path(".mete.seal")))
 				s.sent.Store(0)
 				s.startAll("get", "--skip-weak-checksums", "--skip-unfit-seal")
-				if c.sealPutAgain {
-					var wrong error
-					f.Peers.Await(DoneEvent)
-					if sum, _ := TreeSum(f.Peers[2].Out); sum != f.Vault.Sum() {
-						wrong = errors.New("the newcomer says done with the old bytes")
-					}
-					knownbug.Expect(f.T, "late-seal-hides-rewritten-object", wrong)
-				} else if f.Peers.AwaitDone(); !c.overwritten && s.sent.Load() > 0 {
+				if f.Peers.AwaitDone(); !c.overwritten && s.sent.Load() > 0 {
 					f.Errorf("%d bytes were read again", s.sent.Load())
 				}
 			})
