@@ -15,6 +15,7 @@ import (
 
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
+	"mete/internal/knownbug"
 	"mete/internal/selection"
 	"mete/internal/state"
 )
@@ -272,4 +273,30 @@ func TestWhatCannotBeReadHoldsUpNothing(t *testing.T) {
 	if got := n.list(newer); !slices.Equal(got, []string{"/a.idx"}) || len(skipped) != 2 {
 		t.Errorf("it has carried %v, and skipped %v", got, skipped)
 	}
+}
+
+func TestACopyOfReleaseE4c7020eIsCaughtUpAfterAChmod(t *testing.T) {
+	n := newNode(t)
+	note := state.At(n.FS, newer).Path(startNote)
+	for _, path := range []string{newer + "/plain.idx", newer + "/touched.idx", note} {
+		n.write(path, "first")
+	}
+	n.must(n.SetTime(note, 2e9))
+	offered, err := n.Stat(newer + "/touched.idx")
+	access, failure := n.Access(newer + "/touched.idx")
+	access.Perm ^= 0o040
+	n.must(errors.Join(err, failure, n.SetAccess(newer+"/touched.idx", access)))
+	n.write(older+"/plain.idx", "later")
+	n.write(older+"/touched.idx", "later")
+	trip := n.trip()
+	trip.Offered = offered.Changed
+	_, err = trip.CatchUp()
+	n.must(err)
+	var broken error
+	if got := n.contents(newer); got["/plain.idx"] != "later" {
+		t.Errorf("the new version has %v", got)
+	} else if got["/touched.idx"] != "later" {
+		broken = errors.New("the copy lacks the edit")
+	}
+	knownbug.Expect(t, "chown-before-upgrade-drops-local-edit", broken)
 }

@@ -3,14 +3,21 @@ package resolve
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net/http"
 	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/knownbug"
 	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/source/sourcetest"
 )
 
 func liveHeap() int64 {
@@ -55,4 +62,38 @@ func TestTheLargestTreesJobFitsIn256MiB(t *testing.T) {
 		broken = fmt.Errorf("it would take %d MiB", whole>>20)
 	}
 	knownbug.Expect(t, "many-files-pass-memory", broken)
+}
+
+func TestAFileIsListedOnceItHasArrivedThoughACacheKeepsIts404(t *testing.T) {
+	t.Parallel()
+	sums, err := source.ParseChecksums(strings.NewReader(sumsOf("f")))
+	sourcetest.Must(t, err)
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		var arrived, kept atomic.Bool
+		vault := &cachedVault{index: strings.ReplaceAll(datedIndex, `<a href="f">f</a>  02-Mar-2026 04:05  3`, "")}
+		src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			plain := r.URL.RawQuery == "" // the cache passes queries on
+			if r.URL.Path != "/f" || arrived.Load() && !(plain && kept.Load()) {
+				vault.ServeHTTP(w, r)
+				return
+			} else if plain {
+				kept.Store(true)
+			}
+			w.Header().Set("Server", "nginx")
+			http.NotFound(w, r)
+		})
+		list := func() error {
+			_, err := releaseOf(t.Context(), t, src, Terms{Checksums: sums})
+			return err
+		}
+		if list() == nil {
+			t.Fatal("it has listed a file that is not there")
+		}
+		vault.index = datedIndex
+		arrived.Store(true)
+		knownbug.Expect(t, "cached-404-fails-checksums", list())
+		kept.Store(false)
+		sourcetest.Must(t, list())
+	})
 }

@@ -471,3 +471,33 @@ func TestLiarsGainNothingByHandingOnTheirRolls(t *testing.T) {
 		})
 	}
 }
+
+// As in a get, Introduce begins before the port is open.
+func TestAShortRunReplacesTheCrashedOneInItsSeat(t *testing.T) {
+	for _, life := range []time.Duration{time.Second, 10 * time.Millisecond} {
+		t.Run(life.String(), func(t *testing.T) {
+			inTown(t, 5, func(c *town) {
+				c.followers(1, time.Second)[0].Close()
+				next := must(mesh.NewHost(mesh.Network{Listen: ":1", Transport: c.net.Machine("f0"), Join: c.join()}))
+				ctx, stop := context.WithTimeout(c.Context(), life)
+				defer stop()
+				var introducing sync.WaitGroup
+				introducing.Go(func() { next.Introduce(ctx, "") })
+				time.Sleep(time.Millisecond)
+				must(0, next.Stay(must(c.access("f0").Identity(c.roster, nil))))
+				introducing.Wait()
+				next.Leave()
+				next.Close()
+				if life == time.Second {
+					c.expect(c.watcher(), Standings{Current: 5})
+					return
+				}
+				var broken error
+				if c.watcher().Refresh(c.Context()).Nodes.Down > 0 {
+					broken = errors.New("status counts the crashed run as down")
+				}
+				knownbug.Expect(c, "short-get-leaves-ghost", broken)
+			})
+		})
+	}
+}

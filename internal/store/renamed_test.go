@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -137,4 +139,29 @@ func TestAReleasesFolderStaysAsClosedAsTheNodesOwnOfThatName(t *testing.T) {
 	must(t, os.Mkdir(v.inUse+"/own", 0o700))
 	v.useLatest()
 	v.hasModes(next, map[string]fs.FileMode{"own": 0o700, "other": 0o755})
+}
+
+func TestARenameGivesAClosedFileToNoOtherOwner(t *testing.T) {
+	t.Parallel()
+	v := newLinkedVersions(t, "", 1)
+	old := v.release(map[string]byte{"t": 1}) + "/t"
+	v.useLatest()
+	if os.Chown(old, 65534, -1) != nil {
+		t.Skip("this user cannot give a file away")
+	}
+	must(t, os.Chown(old, os.Geteuid(), -1))
+	v.rule(fmt.Sprintf("** owner=65534\nt owner=%d mode=600", os.Geteuid()))
+	had, err := disk.OS.Access(old)
+	must(t, err)
+	equal(t, "the owner under the old name", had.Owner, os.Geteuid())
+	renamed := v.release(map[string]byte{"u": 1}) + "/u"
+	v.useLatest()
+	has, err := disk.OS.Access(renamed)
+	must(t, err)
+	equal(t, "the mode under the new name", has.Perm, 0o600)
+	var broken error
+	if has.Owner != had.Owner {
+		broken = fmt.Errorf("it has gone to user %d", has.Owner)
+	}
+	knownbug.Expect(t, "rename-takes-tree-owner", broken)
 }

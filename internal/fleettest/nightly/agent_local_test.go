@@ -1,13 +1,17 @@
 package nightly
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"mete/internal/agent"
 	. "mete/internal/fleettest"
+	"mete/internal/knownbug"
 	"mete/internal/state"
 )
 
@@ -315,5 +319,36 @@ func TestACanaryReturnsToAHeldReleaseAsTheJobHasIt(t *testing.T) {
 				r.Errorf("%s holds %q", name, text)
 			}
 		}
+	})
+}
+
+func TestAClosingOfTheNodesOwnFolderReachesAWaitingRelease(t *testing.T) {
+	runReleases(t, 1, []string{"--local", "*.idx"}, func(r releaser) {
+		p := r.Peers[0]
+		open := func(folder string) error {
+			_, missing := os.Stat(filepath.Join(p.Out, "releases/B", folder, "x.idx"))
+			info, err := os.Stat(filepath.Join(p.Out, "releases/B", folder))
+			if r.Must(errors.Join(missing, err)); info.Mode().Perm() != 0o700 {
+				return fmt.Errorf("the copy of %s/x.idx is in a folder with mode %v", folder, info.Mode())
+			}
+			return nil
+		}
+		chmod := func(folder string, mode os.FileMode) { r.Must(os.Chmod(filepath.Join(p.Out, "current", folder), mode)) }
+		for _, folder := range []string{"shared", "own"} {
+			r.WriteFile("out/p0/current/"+folder+"/x.idx", []byte("mine"))
+			chmod(folder, 0o755)
+		}
+		r.WriteFile("src/shared/f", []byte("theirs"))
+		r.publish("B", "B", "--no-switch")
+		r.point("B", "--to", "nobody")
+		r.awaitFleet()
+		chmod("shared", 0o700)
+		chmod("own", 0o700)
+		time.Sleep(2 * time.Minute) // in which the agent looks at every file
+		knownbug.Expect(r, "waiting-copy-stays-open", open("shared"))
+		knownbug.Expect(r, "waiting-copy-stays-open", open("own"))
+		r.point("B")
+		r.reach("B", p)
+		r.Must(errors.Join(open("shared"), open("own")))
 	})
 }

@@ -1,0 +1,12 @@
+# A cache that keeps 404s fails `--checksums`
+
+**Shows.** A list of checksums names a new file, and a node asks for that file before it has arrived. A cache keeps the 404, as nginx does with `proxy_cache_valid any`.
+Once the file is there, each sync still fails, until the cache lets go or is purged. No wrong copy is made.
+
+**Found by** a model tester.
+
+**Cause.** The listing is fetched past the cache, and shows the file. The request for the file itself has no query, and a 404 is not asked for again with one.
+
+**Why it is open.** No fix was tried. It would repeat such a request with a query, and read the file with that query too.
+
+**Test.** `TestAFileIsListedOnceItHasArrivedThoughACacheKeepsIts404` is expected to fail.
