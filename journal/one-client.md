@@ -34,7 +34,7 @@ Data is given up after three such failures, which costs at worst an upload. A se
 | No number, and a list is later if it has an unknown release | It cannot order repairs, and a forgotten unfinished release would raise a false alarm. It is kept for lists with no number. |
 | The number in the text, and in the key in place of the epoch | Chosen. A listing shows the order, and older nodes read on. |
 
-A list that is exactly one ahead cannot be told from a killed command's. So if a backup is taken while a release is unfinished, and its pointer is put back just after that release was finished, the release is unfinished again. Its objects stay, and `mete release` warns of it.
+A list that is exactly one ahead cannot be told from a killed command's. So [a finished command numbers its list once more](bugs/backup-in-publish-drops-release.md).
 
 ## FUSE
 

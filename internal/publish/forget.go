@@ -47,6 +47,8 @@ func (r *Repository) Forget(ctx context.Context, name string) (freed int64, err 
 		return 0, fmt.Errorf("%q is forgotten, but some of its objects remain; run this again to delete them: %w", name, err)
 	} else if f.unknown != nil && freed > 0 && err == nil {
 		r.Log.Info("deleted objects that no release uses", "bytes", freed)
+	} else if f.unknown == nil {
+		r.confirm(ctx, s)
 	}
 	return freed, f.unknown
 }

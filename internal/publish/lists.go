@@ -4,6 +4,7 @@ package publish
 //
 // A command writes its list before the pointer, with the next number. So a list that is one ahead of the pointer's may be that of a command which
 // is running or was killed, and has no release that the pointer's lacks. A list that is further ahead shows that the pointer has gone back.
+// So a command ends by writing its list once more, which puts that two ahead of any list that lacks its effect.
 
 import (
 	"context"
@@ -36,6 +37,25 @@ func (s *state) spentLists(stored map[string]storage.Object, from int64) (keys [
 	}
 	return keys
 }
+
+// confirm gives the list the next number, unless another command has since s. The command has had its effect, so a failure here is only logged.
+func (r *Repository) confirm(ctx context.Context, s *state) {
+	r.Progress.begin(confirming, 0)
+	_, err := r.change(ctx, func(now *state) error {
+		if now.List != s.List {
+			return errConfirmed
+		}
+		now.list.Write = "" // which change takes for an edit
+		return nil
+	})
+	if err != nil && err != errConfirmed {
+		r.Log.Warn("the change is made, but might be lost unnoticed if a backup from just before it were copied back; run this again to prevent that", "err", err)
+	}
+}
+
+const confirming = "confirming"
+
+var errConfirmed = errors.New("the repository has a later list already")
 
 // listChecked is listObjects for a command that will change the list. It refuses a repository that has a later list than its pointer leads to.
 // s was read before the call.

@@ -232,6 +232,7 @@ func (r *Repository) attempt(ctx context.Context, t *tree, o Options) (Result, e
 	}
 	r.deleteLeftovers(ctx, p.stored, func(of repo.Key) bool { return has(p.stored, of) })
 	_ = r.deleteAll(ctx, s.spentLists(p.stored, p.number())) // or else a forget does
+	r.confirm(ctx, s)
 	return result, nil
 }
 

@@ -41,7 +41,8 @@ type cast struct {
 	history
 	commands map[string]command
 	contents map[string]files // by command
-	// checksAtOnce has a race make the calls that only check a write of objects straight after that write. Every order would otherwise be far too many.
+	// checksAtOnce has a race make the calls that only check a write of objects straight after that write, and those that
+	// confirm a command straight after its last other call. Every order would otherwise be far too many.
 	checksAtOnce bool
 }
 
@@ -85,7 +86,8 @@ func (c cast) race(t *testing.T, words []string, judge func(outcome string)) tri
 				if next.op != "read" {
 					last = next
 				}
-				return checks && c.checksAtOnce
+				step := r.Progress.Step()
+				return c.checksAtOnce && (checks || step != nil && step.Name == confirming)
 			}
 			r.Store = hooked{store, func(c call, do func() error) error {
 				if isCheck(c) {
@@ -106,8 +108,10 @@ func (c cast) race(t *testing.T, words []string, judge func(outcome string)) tri
 		})
 	}
 	needed := map[repo.Key]string{} // by the listed releases, with the name of one
+	var pointer string              // from which that was worked out
 	tr.after = func(last call) {
-		if last.op == "swap" || len(needed) == 0 {
+		if now := string(store.objects[repo.PointerName]); now != pointer || len(needed) == 0 {
+			pointer = now
 			s := h.state()
 			clear(needed)
 			needed[s.List] = "the pointer"

@@ -159,6 +159,32 @@ func TestAPointerThatWasPutBackLosesNoLaterRelease(t *testing.T) {
 	}
 }
 
+// The backup is taken just before a command writes the list that changes the releases, and is copied back once the command has finished.
+func TestAPointerFromJustBeforeACommandTookEffectIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, word := range []string{"publish new", "forget old"} {
+		store := newMemory()
+		cast := newCast(t, store, false)
+		var backup *memory
+		before := cast.summary()
+		must(t, cast.commands[word](t.Context(), at(hooked{store, func(c call, do func() error) error {
+			if c.op == "create" && strings.HasSuffix(c.key, repo.ListKind) && cast.summary() == before {
+				store.mu.Lock()
+				backup = store.clone()
+				store.mu.Unlock()
+			}
+			return do()
+		}})))
+		restored := store.clone()
+		maps.Copy(restored.objects, backup.objects)
+		for _, next := range []string{"publish new", "forget old", "repair old"} {
+			if err := cast.commands[next](t.Context(), at(restored.clone())); err == nil || !strings.Contains(err.Error(), string(cast.state().List)) {
+				t.Errorf("%s, with the pointer from within %s: %v", next, word, err)
+			}
+		}
+	}
+}
+
 func TestAForgetDeletesWhatIsUnusedWhateverItsName(t *testing.T) {
 	t.Parallel()
 	for name, want := range map[string]error{"new": nil, "never": repo.ErrNoRelease} {
