@@ -7,6 +7,6 @@ Once the file is there, each sync still fails, until the cache lets go or is pur
 
 **Cause.** The listing is fetched past the cache, and shows the file. The request for the file itself has no query, and a 404 is not asked for again with one.
 
-**Why it is open.** No fix was tried. It would repeat such a request with a query, and read the file with that query too.
+**Why it is open.** One attempt at a fix broke a test's count of requests, and was undone.
 
 **Test.** `TestAFileIsListedOnceItHasArrivedThoughACacheKeepsIts404` is expected to fail.
