@@ -55,3 +55,5 @@ These were judged from their journal entries and tests, and no mend was tried. E
 | A paused member did not finish, and the cases under "Seen" (no tests) | Their causes are unknown, so nothing can be said. |
 
 The bill with liars and no seal, old seeds, and stores that overwrite under one ETag were left out of this round.
+
+The marks that peers send about their files have one more kind, `T`, which carries hashes of the listed times of writing ([why](bugs/list-ties-old-bytes-to-new-version.md)).

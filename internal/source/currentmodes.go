@@ -26,7 +26,7 @@ const (
 // The top's name is empty. It returns nil if the source states no modes, and an error if one that does fails to answer.
 // It is no answer if the source refuses the credentials, or shows none of the files, as a path does while it is unmounted.
 // An entry that is denied or absent has fs.ModeTemporary. One whose mode is not known has no permissions.
-// A file whose size is not the sealed one has fs.ModeAppend. If any file has another size or time than the sealed one, the top has fs.ModeExclusive.
+// A file whose size is not the sealed one has fs.ModeAppend.
 //
 // Only a path and 'mete vault' state modes. Under a seal, any other web server gets nothing but ranged reads.
 // So a server is asked only if one of its answers has shown what it is, or the caller knows.
@@ -45,7 +45,7 @@ func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool
 	} else if !isPath && !s.Traits().OwnVault { // the server is of another kind, or a proxy has answered for it
 		return nil, c.unlessFound()
 	} else if c.patience = busyPatience; !traits.Tree {
-		return c.result(), c.unlessFound()
+		return c.modes, c.unlessFound()
 	}
 	var listing Listing
 	if sealed.Len() > fewFiles {
@@ -59,7 +59,7 @@ func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool
 	listed := func(f dataset.File) bool {
 		now, found := dataset.Find(listing.Files, f.Name)
 		if found = found && now.Mode.Type() == f.Mode.Type() && now.Mode.Perm() != 0; found {
-			c.narrow(f, now.Mode|c.compare(f, now))
+			c.narrow(f, now.Mode|resized(f, now.Size))
 		}
 		return found
 	}
@@ -84,7 +84,7 @@ func CurrentModes(ctx context.Context, s Source, sealed dataset.List, known bool
 	if err = cmp.Or(err, c.unlessFound()); err != nil {
 		return nil, err
 	}
-	return c.result(), nil
+	return c.modes, nil
 }
 
 func isData(f dataset.File) bool { return f.Mode.IsRegular() && !f.Seal }
@@ -94,17 +94,9 @@ type modeCheck struct {
 	Source
 	patience time.Duration
 	found    atomic.Bool // the source has one of the sealed files
-	written  atomic.Bool // one of them has another size or time
 
 	mu    sync.Mutex
 	modes map[string]fs.FileMode
-}
-
-func (c *modeCheck) result() map[string]fs.FileMode {
-	if _, noted := c.modes[""]; noted && c.written.Load() {
-		c.modes[""] |= fs.ModeExclusive
-	}
-	return c.modes
 }
 
 // unlessFound returns an error unless the source has one of the sealed files.
@@ -158,22 +150,14 @@ func (c *modeCheck) ask(ctx context.Context, f dataset.File, request func(contex
 func (c *modeCheck) askAbout(ctx context.Context, f dataset.File) error {
 	return c.ask(ctx, f, func(ctx context.Context) (fs.FileMode, error) {
 		now, err := c.Stat(ctx, f.Name)
-		if err != nil {
-			return 0, err
-		}
-		return cmp.Or(now.Mode, c.Traits().FileMode) | c.compare(f, now), nil
+		return cmp.Or(now.Mode, c.Traits().FileMode) | resized(f, now.Size), err
 	})
 }
 
-// compare notes whether a sealed file has been written since. It returns the mark of one that now has another size, or else 0.
-func (c *modeCheck) compare(f, now dataset.File) fs.FileMode {
-	if !f.Mode.IsRegular() {
-		return 0
-	} else if now.Size != f.Size {
-		c.written.Store(true)
+// resized returns the mark of a sealed file that now has another size, or else 0.
+func resized(f dataset.File, size int64) fs.FileMode {
+	if f.Mode.IsRegular() && size != f.Size {
 		return fs.ModeAppend
-	} else if f.ModTime != 0 && now.ModTime != 0 && f.ModTime/1e9 != now.ModTime/1e9 { // a seal has only seconds
-		c.written.Store(true)
 	}
 	return 0
 }

@@ -44,7 +44,7 @@ type accessPlan struct {
 // planAccess records the operator's changes to the last copy. It sets no access, since it may have to copy a file into a folder
 // that is to be read-only. marks are the last survey's. The caller holds the lock of the overrides.
 func (s *Store) planAccess(repair bool, marks []uint64) (p *accessPlan, err error) {
-	p = &accessPlan{Store: s, repair: repair, listed: s.listedModes(nil), grants: newGrants(), pendingFolders: sorted.NewSet(), pendingFiles: make([]bool, s.layout.Files.Len())}
+	p = &accessPlan{Store: s, repair: repair, listed: s.listedModes(), grants: newGrants(), pendingFolders: sorted.NewSet(), pendingFiles: make([]bool, s.layout.Files.Len())}
 	if err := p.openLast(); err != nil {
 		return nil, err
 	}
@@ -478,7 +478,7 @@ func (p *accessPlan) withheld(name string) withheld {
 
 // commit follows the move, and makes the plan's grants those of the output.
 func (p *accessPlan) commit() error {
-	defer p.late.note(question{home: p.home, listed: p.listedModes(p.late.modes)})
+	defer p.late.note(question{home: p.home, listed: p.listed})
 	if !p.repair {
 		if o := p.policy.Overrides; o != nil && len(o.watches) == 0 { // a first version follows no other, and so is never admitted
 			_ = o.cover(p.out, p.grants.All()) // Watch reports that

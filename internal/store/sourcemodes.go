@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/disk"
 	"mete/internal/sorted"
 	"mete/internal/state"
 )
@@ -40,14 +39,10 @@ func (p *accessPlan) sourceMode(name string, folder bool) fs.FileMode {
 }
 
 // listedModes returns the modes in the dataset and the policy. The result can outlive the store, and does not keep it in memory.
-// A look at a path puts a folder's closing in the policy. That is left out if an answer has it as temporary, so that a later answer can undo it.
-func (s *Store) listedModes(answer map[string]fs.FileMode) sourceMode {
+func (s *Store) listedModes() sourceMode {
 	index, files, policy := s.files.index, s.layout.Files, Policy{TopMode: s.policy.TopMode, Modes: s.policy.Modes}
 	return func(name string, folder bool) fs.FileMode {
 		if file, listed := index.Find(name); listed && files.At(file).Mode.IsDir() == folder {
-			if sealed, now := files.At(file).Mode.Perm(), answer[name]; sealed != 0 && now.IsDir() && now.Perm() != 0 && now&fs.ModeTemporary != 0 {
-				return sealed
-			}
 			return policy.withMode(files.At(file)).Mode.Perm()
 		}
 		return policy.sourceMode(name, folder)
@@ -70,7 +65,7 @@ func (late lateModes) unknown(name string) bool {
 	return late.silent || noted && mode.Perm() == 0
 }
 
-// complete reports whether the vault has answered, and nothing was denied, absent or doubted.
+// complete reports whether the vault has answered, and nothing was denied or absent.
 func (late lateModes) complete() bool {
 	for _, mode := range late.modes {
 		if mode&fs.ModeTemporary != 0 {
@@ -124,19 +119,7 @@ func (h home) askLateModes(ctx context.Context) lateModes {
 	}
 	began := time.Now()
 	modes, err := h.policy.LateModes(ctx, h.policy.KnowsOwnVault(h.out))
-	late := lateModes{modes: modes, took: time.Since(began), silent: err != nil}
-	written := modes[""]&fs.ModeExclusive != 0
-	if written {
-		modes[""] &^= fs.ModeExclusive
-	}
-	if o := h.policy.Overrides; o != nil {
-		if q, asked := o.questions.Load(h.out); asked {
-			late.doubt(q.(*question).modes, written)
-		} else if _, exists, err := disk.Stat(h.fs, h.out); !exists && err == nil { // or else the closing may be older than this process
-			late.doubt(nil, written)
-		}
-	}
-	return late
+	return lateModes{modes: modes, took: time.Since(began), silent: err != nil}
 }
 
 // butForResized returns the answer with the last one's word on each file that is no longer the sealed one, if there was a last answer.
@@ -152,18 +135,6 @@ func (late lateModes) butForResized(last map[string]fs.FileMode) lateModes {
 		}
 	}
 	return late
-}
-
-// doubt marks as temporary each closing that has come together with an upload, for as long as it lasts. It may be that of cp -a,
-// so the agent applies it, but goes on asking even after the copy has gone out of use.
-func (late lateModes) doubt(last map[string]fs.FileMode, uploading bool) {
-	for name, mode := range late.modes {
-		was, noted := last[name]
-		closes := was.Perm()&^mode.Perm() != 0 || !noted && name != "" // the top is noted even if it is as sealed
-		if mode.Perm() != 0 && (uploading && closes || was == mode|fs.ModeTemporary) {
-			late.modes[name] |= fs.ModeTemporary
-		}
-	}
 }
 
 // settle takes the grants of a copy that is in place, or of the one that a new copy follows. It copies what it needs, as they are about to be rewritten.

@@ -10,7 +10,7 @@
 
 **Cost.** If the old address hangs, a node's first introduction comes up to 3 s later. `note-roll` has one more field, and a `get` writes it twice.
 
-**A limit.** If the original does not answer that call, the copy cannot tell it from a run that has crashed and whose folder has moved. The same holds for a copy that was made before the original had saved its address, in its first seconds.
+**A limit.** If the original does not answer that call, the copy cannot tell it from a run that has crashed and whose folder has moved. The same holds for a copy that was made before the original had saved its address, at its first introduction. An agent at first saved it only after five seconds (young-copy-hides-crash).
 The original then counts again from its first introduction that comes over a minute after the goodbye.
 
-**Test.** `TestACopyOfAFolderReplacesOnlyARunThatHasEnded`, which failed before.
+**Test.** `TestACopyOfAFolderReplacesOnlyARunThatHasEnded`, which failed before, and `TestAnAgentSavesItsAddressAsSoonAsItHasIntroducedItself`.

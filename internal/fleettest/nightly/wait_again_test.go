@@ -10,6 +10,8 @@ import (
 	"time"
 
 	. "mete/internal/fleettest"
+	"mete/internal/mesh"
+	"mete/internal/state"
 )
 
 func TestWaitCanBeRepeated(t *testing.T) {
@@ -76,5 +78,20 @@ func TestWaitCountsANodeThatAwaitsItsDisk(t *testing.T) {
 		f.Must(os.WriteFile(filepath.Join(notes, fmt.Sprintf("disk-%.8x", sha256.Sum256([]byte(p.Out)))), []byte(p.Out), 0o600))
 		p.Agent(f.flags...).Await("is away")
 		f.wait("2m").AwaitExit(3)
+	})
+}
+
+// A copy of the folder needs the address, to learn that this run has not ended.
+func TestAnAgentSavesItsAddressAsSoonAsItHasIntroducedItself(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		nodes, flags := f.Joiners(2), []string{"--faults", "crash", "--members", "1", "--settle", "0s"}
+		f.Vault.Put("a", Chunks(10, "monday"))
+		nodes[0].Agent(flags...)
+		nodes[0].AwaitCurrent()
+		nodes[1].Agent(flags...)
+		time.Sleep(3 * time.Second)
+		if roll, err := state.Gob[mesh.SavedRoll]("note-roll").Read(filepath.Join(nodes[1].Out, "versions")); len(roll.Addresses) == 0 {
+			f.Errorf("the roll has no address: %v", err)
+		}
 	})
 }
