@@ -1171,12 +1171,12 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [revoked-default-acl-returns](revoked-default-acl-returns.md): A revoked default ACL came back in a new folder
 - [root-writes-through-hard-link](root-writes-through-hard-link.md): A write by root to one version's file changes every version that shares it (open)
 - [backup-in-publish-drops-release](backup-in-publish-drops-release.md): A backup that was taken during a publish dropped that release
-- [cached-404-fails-checksums](cached-404-fails-checksums.md): A cache that keeps 404s fails `--checksums`
-- [chown-before-upgrade-drops-local-edit](chown-before-upgrade-drops-local-edit.md): After an upgrade, a waiting release can miss an edit of a local file
+- [cached-404-fails-checksums](cached-404-fails-checksums.md): A cache that keeps 404s fails `--checksums` (open)
+- [chown-before-upgrade-drops-local-edit](chown-before-upgrade-drops-local-edit.md): After an upgrade, a waiting release can miss an edit of a local file (open)
 - [early-list-convicts-honest-reader](early-list-convicts-honest-reader.md): A list that came before its files had an honest reader convicted (open)
-- [full-disk-pin-delays-chmod](full-disk-pin-delays-chmod.md): On a full disk, a chmod after a pin may not reach the other versions
+- [full-disk-pin-delays-chmod](full-disk-pin-delays-chmod.md): On a full disk, a chmod after a pin may not reach the other versions (open)
 - [list-ties-old-bytes-to-new-version](list-ties-old-bytes-to-new-version.md): A stale list tied old bytes to the vault's present version
 - [mirror-reader-is-left-behind](mirror-reader-is-left-behind.md): Finished gets left the one reader of another mirror behind
-- [rename-takes-tree-owner](rename-takes-tree-owner.md): A renamed file goes to the owner that a rule for its tree names
-- [short-get-leaves-ghost](short-get-leaves-ghost.md): A very short `get` does not replace a crashed node
-- [waiting-copy-stays-open](waiting-copy-stays-open.md): A closing of the node's own folder does not reach a waiting release
+- [rename-takes-tree-owner](rename-takes-tree-owner.md): A renamed file goes to the owner that a rule for its tree names (open)
+- [short-get-leaves-ghost](short-get-leaves-ghost.md): A very short `get` does not replace a crashed node (open)
+- [waiting-copy-stays-open](waiting-copy-stays-open.md): A closing of the node's own folder does not reach a waiting release (open)
