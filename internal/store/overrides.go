@@ -92,7 +92,7 @@ func (f *rulesFile) save() error {
 type Overrides struct {
 	// Out is the output whose state folder has the file.
 	Out string
-	// Copies lists the copies, as Locate names them.
+	// Copies lists the copies, newest first, as Locate names them.
 	Copies func() []string
 	// InUse reports whether a copy is the one in which a chmod speaks for them all.
 	InUse func(out string) bool

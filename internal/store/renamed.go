@@ -4,9 +4,8 @@ package store
 // and takes from them what they were denied there, by their own access or by their folders'.
 
 import (
-	"crypto/sha256"
 	"iter"
-	"os"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +33,16 @@ func (r reach) limits(had reach) (limits []disk.Access) {
 		limits = append(limits, had.way)
 	}
 	return limits
+}
+
+// below drops a way that is just like the top's, since a limit would shut out its group or owner.
+// One that is for the file's owner alone costs nobody anything, and is kept in case the top is opened.
+func (r reach) below(top disk.Access) reach {
+	shared := r.way.Perm&0o077 != 0 || r.way.Owner != r.own.Owner
+	if r.way != (disk.Access{}) && shared && r.way == top {
+		r.way = disk.Access{}
+	}
+	return r
 }
 
 // ways has the way into each folder of a copy that stops somebody whom the folders above it do not. The top is left out, since no rename leaves it.
@@ -81,14 +90,17 @@ type renames struct {
 	top   string
 	ways  ways                            // below top
 	stays func(name string, g grant) bool // reports whether top is known to have that file of the last copy under the same name
+	older bool                            // top is an earlier version than the last copy
 
 	sorting  sync.Once
-	byReach  map[reach]func() lookalikes // the last copy's files
-	stricter sync.Map                    // by reach, the []reach among those that limit it
-}
+	common   reach    // that of most of the last copy's files
+	rare     []reach  // those of the others
+	stricter sync.Map // by reach, what stricterThan returns
 
-// lookalikes has the names of some files, by size and sample.
-type lookalikes map[int64]func() map[sample][]string
+	// The files that may have moved are in two sets, so that one closed file does not have all the open ones read.
+	ofCommon, ofRare lookalikes
+	all              lookalikes // which is read only for a file that a folder would close
+}
 
 // limit returns the grant of a file below top, without whatever was denied to a file of the last copy that has moved to its name.
 func (r *renames) limit(fsys disk.FS, name string, g grant) grant {
@@ -101,22 +113,38 @@ func (r *renames) limit(fsys disk.FS, name string, g grant) grant {
 	if !found || info.Size == 0 {
 		return g
 	}
-	own := sync.OnceValue(func() sample { return sampleOf(fsys, disk.Join(r.top, name), info.Size) })
+	path := disk.Join(r.top, name)
+	own := sync.OnceValue(func() sample { return sampleOf(fsys, path, info.Size) })
 	hasIt := func(top, name string) bool {
 		other, found, _ := disk.StatIn(fsys, top, name)
 		return found && other.Type == 0 && other.Size == info.Size && sampleOf(fsys, disk.Join(top, name), info.Size) == own()
 	}
-	for _, had := range stricter {
-		samples := r.byReach[had]()[info.Size]
-		if samples == nil || len(samples()[own()]) == 0 {
-			continue
-		} else if hasIt(r.last.out, name) {
-			break
-		} else if !slices.ContainsFunc(samples()[own()], func(old string) bool { return !hasIt(r.top, old) }) {
-			continue
+	// A folder is no limit to bytes that could be read without it, nor to a name that a rollback only gives its former bytes.
+	wasOpen := sync.OnceValue(func() bool {
+		if there, both := r.last.grants.Get(name); r.older && both && !there.Folder {
+			return true
 		}
-		for _, most := range gets.limits(had) {
-			g = g.limitedTo(most, name, r.rules)
+		for had, names := range r.all(info.Size, own) {
+			if len(gets.limits(had)) == 0 && sameBytes(fsys, path, disk.Join(r.last.out, names[0])) {
+				return true
+			}
+		}
+		return false
+	})
+	for _, files := range stricter {
+		like := files(info.Size, own)
+		if len(like) > 0 && hasIt(r.last.out, name) {
+			break
+		}
+		for had, names := range like {
+			if len(gets.limits(had)) == 0 || !slices.ContainsFunc(names, func(old string) bool { return !hasIt(r.top, old) }) {
+				continue
+			} else if had.way != (disk.Access{}) && wasOpen() {
+				had.way = disk.Access{}
+			}
+			for _, most := range gets.limits(had) {
+				g = g.limitedTo(most, name, r.rules)
+			}
 		}
 	}
 	return g
@@ -132,66 +160,78 @@ func (g grant) limitedTo(most disk.Access, name string, rules *overrides.Rules) 
 	return g
 }
 
-func (r *renames) stricterThan(gets reach) (stricter []reach) {
+// stricterThan returns the sets of the last copy's files in which one may limit a reach.
+func (r *renames) stricterThan(gets reach) []lookalikes {
 	if known, ok := r.stricter.Load(gets); ok {
-		return known.([]reach)
+		return known.([]lookalikes)
 	}
-	r.sorting.Do(func() {
-		r.byReach = map[reach]func() lookalikes{}
-		for _, had := range r.eachOfLast() {
-			if r.byReach[had] == nil {
-				r.byReach[had] = sync.OnceValue(func() lookalikes { return r.lastWith(had) })
-			}
-		}
-	})
-	for had := range r.byReach {
-		if len(gets.limits(had)) > 0 {
-			stricter = append(stricter, had)
-		}
+	r.sorting.Do(r.sort)
+	const mostCompared = 64 // or else the work would grow with the square of their number
+	var stricter []lookalikes
+	limits := func(had reach) bool { return len(gets.limits(had)) > 0 }
+	if len(r.rare) > mostCompared || slices.ContainsFunc(r.rare, limits) {
+		stricter = append(stricter, r.ofRare)
+	}
+	if r.common != (reach{}) && limits(r.common) {
+		stricter = append(stricter, r.ofCommon)
 	}
 	r.stricter.Store(gets, stricter)
 	return stricter
 }
 
+// sort finds which reaches the last copy's files have.
+func (r *renames) sort() {
+	counts := map[reach]int{}
+	for _, had := range r.eachOfLast(r.allowed) {
+		if counts[had]++; counts[had] > counts[r.common] {
+			r.common = had
+		}
+	}
+	delete(counts, r.common)
+	r.rare = slices.Collect(maps.Keys(counts))
+	mayHaveMoved := func(common bool) iter.Seq2[string, reach] {
+		return func(yield func(string, reach) bool) {
+			find := r.last.grants.Finder()
+			for name, had := range r.eachOfLast(r.allowed) {
+				if (had == r.common) != common {
+					continue
+				} else if g, _ := find(name); !r.stays(name, g) && !yield(name, had) {
+					return
+				}
+			}
+		}
+	}
+	r.ofCommon, r.ofRare = lookalikesIn(r.last.home, mayHaveMoved(true)), lookalikesIn(r.last.home, mayHaveMoved(false))
+	r.all = lookalikesIn(r.last.home, r.eachOfLast(r.readable))
+}
+
+// allowed returns what the operator allows to an entry.
+func (r *renames) allowed(name string, g grant) disk.Access { return r.rules.Apply(g.entry(name)) }
+
+// readable is allowed, without the readers whom the entry keeps out all the same, as by the source's mode.
+func (r *renames) readable(name string, g grant) disk.Access {
+	a := r.allowed(name, g)
+	g.Left.Perm |= a.Perm & disk.AllWrite
+	return narrowed(a, g.Left)
+}
+
 // eachOfLast yields the last copy's files.
-func (r *renames) eachOfLast() iter.Seq2[string, reach] {
+func (r *renames) eachOfLast(access func(string, grant) disk.Access) iter.Seq2[string, reach] {
 	return func(yield func(string, reach) bool) {
 		var w ways
+		var top disk.Access
 		for name, g := range r.last.grants.All() {
 			if g.Unknown {
 				continue
-			} else if a := r.rules.Apply(g.entry(name)); g.Folder {
+			} else if a := access(name, g); name == "" && g.Folder {
+				top = a.Passage()
+			} else if g.Folder {
 				w.add(name, a)
-			} else if !yield(name, reach{a, w.to(name)}) {
+			} else if !yield(name, reach{a, w.to(name)}.below(top)) {
 				return
 			}
 		}
 	}
-}
-
-func (r *renames) lastWith(wanted reach) lookalikes {
-	names, all, find := map[int64][]string{}, lookalikes{}, r.last.grants.Finder()
-	for name, had := range r.eachOfLast() {
-		if had != wanted {
-			continue
-		} else if g, _ := find(name); r.stays(name, g) {
-			continue
-		} else if info, found, _ := disk.StatIn(r.last.fs, r.last.out, name); found && info.Type == 0 {
-			names[info.Size] = append(names[info.Size], strings.Clone(name))
-		}
-	}
-	for size, names := range names {
-		all[size] = sync.OnceValue(func() map[sample][]string {
-			samples := map[sample][]string{}
-			for _, name := range names {
-				s := sampleOf(r.last.fs, disk.Join(r.last.out, name), size)
-				samples[s] = append(samples[s], name)
-			}
-			delete(samples, sample{})
-			return samples
-		})
-	}
-	return all
 }
 
 // limitAsIn narrows the grants of a published copy to what the version in use denies under other names, or in folders of the node's own.
@@ -201,6 +241,9 @@ func (c *standing) limitAsIn(inUse *standing, rules *overrides.Rules) {
 		here, _ := c.grants.Get(name)
 		return here.ID == g.ID
 	}}
+	copies := c.policy.Overrides.Copies()
+	at := slices.Index(copies, inUse.out)
+	r.older = at >= 0 && slices.Index(copies, c.out) > at
 	find := inUse.grants.Finder()
 	for name, g := range c.grants.All() {
 		if !g.Folder || g.Unknown {
@@ -227,24 +270,4 @@ func (c *standing) limitAsIn(inUse *standing, rules *overrides.Rules) {
 		return nil
 	})
 	c.unsaved = c.unsaved || changed.Load()
-}
-
-// A sample is a hash of the start, the middle and the end of a file, or zero if that cannot be read. A false match can only close a file.
-type sample [sha256.Size]byte
-
-func sampleOf(fsys disk.FS, path string, size int64) sample {
-	f, err := fsys.OpenFile(path, os.O_RDONLY)
-	if err != nil {
-		return sample{}
-	}
-	defer f.Close()
-	hash, part := sha256.New(), make([]byte, min(size, 64<<10))
-	last := size - int64(len(part))
-	for _, at := range []int64{0, last / 2, last} {
-		if n, _ := f.ReadAt(part, at); n < len(part) {
-			return sample{}
-		}
-		hash.Write(part)
-	}
-	return sample(hash.Sum(nil))
 }

@@ -27,7 +27,12 @@ func newLinkedVersions(t *testing.T, rules string, count int) *linkedVersions {
 	top, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	v := &linkedVersions{T: t, top: top}
-	v.Overrides = &store.Overrides{Out: top + "/all", Copies: func() []string { return slices.Clone(v.copies) }, InUse: func(out string) bool { return out == v.inUse }}
+	newestFirst := func() []string {
+		copies := slices.Clone(v.copies)
+		slices.Reverse(copies)
+		return copies
+	}
+	v.Overrides = &store.Overrides{Out: top + "/all", Copies: newestFirst, InUse: func(out string) bool { return out == v.inUse }}
 	must(t, os.Mkdir(state.Dir(v.Out), 0o700))
 	v.add(false)
 	v.use(0)
