@@ -48,12 +48,13 @@ func (c *standing) closeOneAdded(fsys disk.FS, name, ruledAs, other, namesake st
 	if g.Folder {
 		read = disk.Browse
 	}
-	ownerReads := have.OpenToAll(read)
+	ownerReads, ownedLast := have.OpenToAll(read), false
 	if last, a, found, _ := accessAt(fsys, other, namesake); found {
 		closed = narrowed(closed, a.Succeeding(last.Type.IsDir(), g.Folder))
-		ownerReads = ownerReads && (a.Owner == closed.Owner || a.OpenToAll(read))
+		ownedLast = a.Owner == closed.Owner
+		ownerReads = ownerReads && (ownedLast || a.OpenToAll(read))
 	}
-	if !ownerReads || closed.OpenToAll(read) { // the owner in the overrides gets it only to go on reading it
+	if !ownerReads || closed.OpenToAll(read) && !ownedLast { // the owner in the overrides gets it only to go on reading or owning it
 		closed.Owner = have.Owner
 	}
 	if closed == have {

@@ -119,6 +119,21 @@ func TestTheNodesOwnFileGainsNoReaderAtASwitch(t *testing.T) {
 	}
 }
 
+func TestAnOpenIndexKeepsTheOwnerThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	v := newLinkedVersions(t, "** owner=65534", 1)
+	must(t, errors.Join(os.WriteFile(v.inUse+"/index", nil, 0o644), os.Chown(v.inUse+"/index", 65534, -1)))
+	index := v.release(map[string]byte{"f": 1}) + "/index"
+	must(t, os.WriteFile(index, nil, 0o644))
+	v.useLatest()
+	has, err := disk.OS.Access(index)
+	must(t, err)
+	equal(t, "the owner", has.Owner, 65534)
+}
+
 func TestWhatLiesBesideASingleFileStaysClosed(t *testing.T) {
 	t.Parallel()
 	v := &linkedVersions{T: t, top: state.Located(t.TempDir())}

@@ -11,7 +11,8 @@
 **Cause.** A switch limited only the mode of such a file by what it had, and took its owner, group and ACL from the overrides. It looked only inside the output.
 A release's folder was compared with the node's own only when the version was staged.
 
-**Fix.** What the overrides give is narrowed to the access that the file has. Their owner gets it only if that user could read it and would otherwise be shut out.
+**Fix.** What the overrides give is narrowed to the access that the file has. Their owner gets it only if that user could read it and would otherwise be shut out, or already owns its namesake in the last version.
+At first the second case was missing, as a model tester found: an index that was open to all went back to root, and a later `chmod -R go-rwx` shut its owner out for good (`TestAnOpenIndexKeepsTheOwnerThatItWasGiven`).
 The same holds for what lies beside a single file. The folder is compared again at the switch.
 
 **Cost.** A rule such as `** group=lab` no longer opens an index that `--prepare` has made with mode 640 for another group. The command must give it the group itself.

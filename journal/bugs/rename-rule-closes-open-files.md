@@ -23,7 +23,7 @@ The table is walked a fixed number of times. The night above takes 2.7 s again.
 After a rollback, a name that both versions have is as open as it was, even if the later version keeps those bytes in a closed folder.
 
 **Still open** (`moved-bytes-close-name-for-good`). If a release moves a closed file onto a name that was open, that name stays closed when later releases give it other bytes.
-So it does after a rollback, if the later version has the bytes in a file that is itself closed. `chmod` opens it.
+So it does after a rollback, if the later version has the bytes in a file that is itself closed. A small file that by chance takes on the bytes that a closed one has just lost, as a counter may, is closed in the same way. `chmod` opens it.
 The table of grants cannot say that a limit is for one file's bytes alone, so a fix needs a new format. Without the limit, the rename would open the closed file, which is worse.
 
 **Tests.** Those of `internal/store/unrenamed_test.go`. The time was measured on real processes, and has no test.
