@@ -24,6 +24,7 @@ import (
 	"mete/internal/seal"
 	"mete/internal/selection"
 	"mete/internal/source"
+	"mete/internal/source/backend"
 	"mete/internal/source/sourcetest"
 	"mete/internal/state"
 )
@@ -165,19 +166,26 @@ func TestAManifestIsFetchedPastACache(t *testing.T) {
 	for name, c := range map[string]struct {
 		server, query string
 		cached        bool
+		refusal       string // of any other query
 	}{
-		"behind a cache":           {"nginx", "", true},
-		"behind a hidden cache":    {"Caddy", "", true},
-		"signed":                   {"AmazonS3", "sig=s", false},
-		"signed, and maybe cached": {"nginx", "sig=s", false},
+		"behind a cache":            {"nginx", "", true, ""},
+		"behind a hidden cache":     {"Caddy", "", true, ""},
+		"signed":                    {"AmazonS3", "sig=s", false, "status"},
+		"signed, and maybe cached":  {"nginx", "sig=s", false, "status"},
+		"signed, or else a page":    {"Apache", "sig=s", false, "page"},
+		"signed, or else the login": {"Apache", "sig=s", false, "redirect"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Server", c.server)
 			switch file := path.Base(r.URL.Path); {
 			case file == "a" || file == "b":
 				servedFile{current.text, written}.serve(w, r)
+			case file == "login.html", c.refusal == "page" && file == "manifest" && r.URL.RawQuery != c.query:
+				servePage(w)
 			case file != "manifest":
 				http.NotFound(w, r)
+			case c.refusal == "redirect" && r.URL.RawQuery != c.query:
+				http.Redirect(w, r, "/login.html", http.StatusFound)
 			case c.query != "" && r.URL.RawQuery != c.query:
 				w.WriteHeader(http.StatusForbidden)
 			case c.cached && r.URL.RawQuery == "":
@@ -202,6 +210,94 @@ func TestAManifestIsFetchedPastACache(t *testing.T) {
 			t.Errorf("%s: the seal is %q: %v", name, got, err)
 		}
 	}
+}
+
+func servePage(w http.ResponseWriter) {
+	w.Header().Set("ETag", `"page"`)
+	w.Header().Set("Content-Type", "text/html")
+	fmt.Fprint(w, "\n<html>Log in</html>")
+}
+
+func TestAPageLetsNoCachedListPass(t *testing.T) {
+	t.Parallel()
+	for _, mislabelled := range []bool{false, true} { // or else the vault is down for maintenance
+		faketime.Test(t, func(t *testing.T) {
+			src := sourcetest.InMemory(t, "/sums", func(w http.ResponseWriter, r *http.Request) {
+				if !mislabelled {
+					w.Header().Set("Server", "nginx")
+				}
+				switch {
+				case r.URL.RawQuery == "":
+					fmt.Fprint(w, sumsOf("old"))
+				case mislabelled:
+					w.Header().Set("Content-Type", "text/html")
+					fmt.Fprint(w, sumsOf("new"))
+				default:
+					servePage(w)
+				}
+			})
+			answer, err := src.Open(t.Context(), dataset.File{}, 0, backend.WholeFile)
+			sourcetest.Must(t, err)
+			defer answer.Close()
+			if got, _ := io.ReadAll(answer); string(got) == sumsOf("old") || mislabelled && string(got) != sumsOf("new") {
+				t.Errorf("the list is %q (it is labelled as a page: %v)", got, mislabelled)
+			}
+		})
+	}
+}
+
+func TestServersMayHaveOneSealUnderSeveralETags(t *testing.T) {
+	t.Parallel()
+	for _, server := range []string{"Caddy", "nginx"} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+			first := sealOf(t, "f", current)
+			second := servedFile{first.text, first.written.Add(time.Minute)}
+			var queries atomic.Int64
+			_, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+				switch w.Header().Set("Server", server); {
+				case r.URL.Path == "/":
+					w.Header().Set("Content-Type", "text/html")
+					fmt.Fprint(w, undatedIndex)
+				case r.URL.Path == "/f":
+					current.serve(w, r)
+				case r.URL.Path != "/"+seal.TreeName:
+					http.NotFound(w, r)
+				case r.URL.RawQuery != "" && queries.Add(1)%5 != 0: // the balancer chooses by the URL
+					second.serve(w, r)
+				default:
+					first.serve(w, r)
+				}
+			}), Terms{})
+			if server == "nginx" {
+				knownbug.Expect(t, "hashed-balancer-refuses-seal", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestACacheThatGivesNoSignPassesOffNoUnhashedFile(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		l, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/f", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path != "/f":
+				http.NotFound(w, r)
+			case r.URL.RawQuery == "":
+				servedFile{"older", lastUpload.Add(-time.Hour)}.serve(w, r)
+			default:
+				current.serve(w, r)
+			}
+		}), Terms{})
+		var broken error
+		if err == nil && l.Files.Size(0) != int64(len(current.text)) {
+			broken = errors.New("the release has the version that the cache has kept")
+		}
+		knownbug.Expect(t, "signless-cache-keeps-old-file", broken)
+	})
 }
 
 func TestAMarkerVouchesForNoListThatOnlyACacheMayServe(t *testing.T) {
@@ -287,6 +383,7 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 			if c.kept != current && c.kept.written == current.written { // so the index bears the old file out
 				vault.index, kept.written = exactIndex, old.written
 			}
+			var sealFetches atomic.Int64
 			src := sourcetest.InMemory(t, c.url, func(w http.ResponseWriter, r *http.Request) {
 				switch w.Header().Set("Server", "nginx"); {
 				case c.status != 0 && r.URL.RawQuery != "" && r.URL.Path != "/":
@@ -298,6 +395,9 @@ func TestASealThatACacheHasKeptVouchesForNoOldRelease(t *testing.T) {
 				case c.withdrawn:
 					http.NotFound(w, r)
 				default:
+					if sealFetches.Add(1) > 1 {
+						t.Errorf("%s: the cache fetches the seal again", name)
+					}
 					now.serve(w, r)
 				}
 			})
@@ -424,6 +524,22 @@ func TestACacheIsKnownByAnyServerThatItsAnswerNames(t *testing.T) {
 		}), Terms{})
 		if !errors.Is(err, source.ErrChanged) {
 			t.Errorf("the release is %+v: %v", l.Files, err)
+		}
+	})
+}
+
+func TestAListExcusesAFileThatIsListedAndServedAsEmpty(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(lastUpload.Add(time.Hour)))
+		sums, err := source.ParseChecksums(strings.NewReader(sumsOf(".hidden")))
+		sourcetest.Must(t, err)
+		vault := &cachedVault{index: strings.Replace(datedIndex, "  3<", "  0<", 1), name: "f", kept: servedFile{"", lastUpload.Add(-7 * time.Minute)}, onDisk: true}
+		if _, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", vault.ServeHTTP), Terms{Checksums: sums}); err != nil {
+			t.Error(err)
+		}
+		if _, err := releaseOf(t.Context(), t, sourcetest.InMemory(t, "/", vault.ServeHTTP), Terms{}); !errors.Is(err, source.ErrChanged) {
+			t.Errorf("with no list, the cache could have other old files too: %v", err)
 		}
 	})
 }

@@ -174,8 +174,24 @@ func (l *Listing) checkCaches(ctx context.Context, src source.Source, t Terms) e
 		return ctx.Err()
 	} else if plain, err := sealNext(ctx, src); err != nil || plain != l.SealFile {
 		return source.ErrUnsteady
+	} else if now.Size == l.SealFile.Size && !anyCached(src, dataset.ListOf([]dataset.File{l.SealFile})) && l.someServerHasSeal(ctx, past) {
+		return nil
 	}
 	return doubt.Mirror.Refuse(fmt.Errorf("%w: a cache serves a seal that the vault no longer has; run again once the cache has caught up, or give the seal's URL with --seal", source.ErrChanged))
+}
+
+// balancerTries is how often a seal is asked for past the cache, in the hope of reaching the server that gave it.
+const balancerTries = 24
+
+// someServerHasSeal reports whether the vault itself still gives the seal's version. A balancer may choose by the query,
+// and each of its servers may have the seal under an ETag of its own. A cache would fetch the seal for each try, so this is only for answers that show no sign of one.
+func (l *Listing) someServerHasSeal(ctx context.Context, past source.Source) bool {
+	for range balancerTries {
+		if now, err := sealNext(ctx, past); err != nil || now.Version == l.SealFile.Version {
+			return err == nil
+		}
+	}
+	return false
 }
 
 // checkMirrors refuses a file that a mirror may serve in an older version than the vault lists, unless a seal or a hash will judge its bytes.
@@ -187,7 +203,12 @@ func (l *Listing) checkMirrors(sums map[string]dataset.Checksum, t Terms) error 
 		f, _ := dataset.Find(l.Files, name)
 		return f.Size == 0 && len(sums) > 0
 	})
-	return source.CheckMirrors(source.Listing{Lagging: l.lagging, MayLag: mayLag}, func(name string) bool {
+	empty := slices.Sorted(slices.Values(l.empty))
+	lagging := slices.DeleteFunc(slices.Clone(l.lagging), func(name string) bool {
+		_, found := slices.BinarySearch(empty, name)
+		return found && len(sums) > 0
+	})
+	return source.CheckMirrors(source.Listing{Lagging: lagging, MayLag: mayLag}, func(name string) bool {
 		_, selected := dataset.Find(l.Files, name)
 		return selected && !sums[name].Trusted()
 	}, "give --seal or --checksums")

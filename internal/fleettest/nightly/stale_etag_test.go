@@ -76,6 +76,8 @@ type queryCache struct {
 	written int64
 	kept    map[string]http.HandlerFunc
 	down    atomic.Bool // requests with a query fail
+
+	signless atomic.Bool // its answers do not name nginx
 }
 
 // newQueryCache returns one that has kept old, and the flags of a get that wants current.
@@ -85,7 +87,10 @@ func newQueryCache(f *Fleet, old, current []byte) (*queryCache, []string) {
 	c.answer("")
 	f.Vault.Put("tree/f", current)
 	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		if w.Header().Set("Server", "nginx"); c.down.Load() && r.URL.RawQuery != "" {
+		if !c.signless.Load() {
+			w.Header().Set("Server", "nginx")
+		}
+		if c.down.Load() && r.URL.RawQuery != "" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else if strings.HasSuffix(r.URL.Path, "/f") {
 			c.answer(r.URL.RawQuery)(w, r)
@@ -196,4 +201,49 @@ func TestAGetInMidUploadDoesNotSpoilTheWayPastACache(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGetInMidUploadDoesNotSpoilASealedJob(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		current := Chunks(20, "new")
+		cache, _ := newQueryCache(f, Chunks(20, "old"), current)
+		seal := filepath.Join(f.Dir, "seal")
+		f.Mete("seal", "--from", filepath.Join(f.Dir, DataName, "tree"), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "1")
+		p := f.Peers[0]
+		get := func() int { return p.Start("get", p.URL()+"tree/", "--seal", seal).Wait() }
+		if get() == 0 {
+			f.Fatal("a get in mid-upload has succeeded")
+		}
+		cache.upload(current)
+		var broken error
+		if get() != 0 && get() != 0 {
+			broken = errors.New("two gets have failed after the upload")
+		}
+		knownbug.Expect(f, "early-get-spoils-sealed-query", broken)
+		cache.mu.Lock()
+		clear(cache.kept)
+		cache.mu.Unlock()
+		if get() != 0 {
+			f.Fatal("a get has failed after the cache was purged")
+		}
+	})
+}
+
+func TestASummedFileGetsPastACacheThatGivesNoSign(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		current := Chunks(20, "new")
+		cache, flags := newQueryCache(f, Chunks(17, "old"), current)
+		cache.upload(current)
+		cache.signless.Store(true)
+		p := f.Peers[0]
+		get := func() int { return p.Start("get", p.URL()+"tree/", flags...).Wait() }
+		var broken error
+		if get() != 0 && get() != 0 {
+			broken = errors.New("two gets have failed, although the cache passes queries on")
+		}
+		knownbug.Expect(f, "signless-cache-fails-summed-file", broken)
+		if cache.signless.Store(false); get() != 0 {
+			f.Fatal("a get has failed although the cache shows itself")
+		}
+	})
 }

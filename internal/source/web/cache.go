@@ -1,10 +1,13 @@
 package web
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -238,7 +241,9 @@ func (s *Server) askAlone(ctx context.Context, u *url.URL, ask func(*url.URL) (*
 		return ask(u)
 	}
 	resp, refusal := s.askPast(ctx, u, ask)
-	if !backend.Fatal(refusal) {
+	if refusal == nil && servesPage(u, resp) {
+		return orPlain(ctx, u, resp, ask)
+	} else if !backend.Fatal(refusal) {
 		return resp, refusal
 	}
 	resp, err = backend.Insist(ctx, func() (*http.Response, error) { return ask(u) })
@@ -253,6 +258,38 @@ func (s *Server) askAlone(ctx context.Context, u *url.URL, ask func(*url.URL) (*
 		return nil, fmt.Errorf("%w; %s", refusal, TrustCacheAdvice)
 	}
 	return resp, err
+}
+
+// servesPage reports whether an answer is a web page that was not asked for, as far as its type and its first bytes show.
+func servesPage(u *url.URL, resp *http.Response) bool {
+	if !unaskedPage(u, resp.Header) {
+		return false
+	}
+	body := bufio.NewReader(resp.Body)
+	resp.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, resp.Body}
+	start, err := body.Peek(64)
+	if err != nil && err != io.EOF { // which the body repeats when the caller reads on
+		return false
+	}
+	start = bytes.TrimLeft(start, " \t\r\n\ufeff")
+	return len(start) == 0 || start[0] == '<'
+}
+
+// orPlain is for a page that has answered the parameter. A server may refuse a query with one, but a vault that is down
+// behind a cache gives one too. So the plain name's answer replaces the page only if it is a file, and shows no sign of a cache.
+func orPlain(ctx context.Context, u *url.URL, page *http.Response, ask func(*url.URL) (*http.Response, error)) (*http.Response, error) {
+	plain, err := backend.Insist(ctx, func() (*http.Response, error) { return ask(u) })
+	if backend.Fatal(err) {
+		return page, nil
+	} else if err == nil && (mayBeCached(plain) || unaskedPage(u, plain.Header)) {
+		plain.Body.Close()
+		return page, nil
+	}
+	page.Body.Close()
+	return plain, err
 }
 
 // askPast has ask request u with the parameter. Under backend.Fresh it takes no answer whose Age shows that a cache has ignored that.

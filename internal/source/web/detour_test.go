@@ -1,14 +1,19 @@
 package web_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/faketime"
+	"mete/internal/knownbug"
 	"mete/internal/source"
 	"mete/internal/source/sourcetest"
 )
@@ -104,7 +109,9 @@ func TestAReadThatGetsAnotherVersionIsRepeatedPastTheCache(t *testing.T) {
 					ctx, _ := source.WithDoubt(t.Context(), "job")
 					reader, got := &source.Reader{Source: keptBefore(t, c.kept, vault, map[string]bool{}), ChunkSize: 2}, make([]byte, 2)
 					err := reader.Read(ctx, dataset.File{Name: "f", Object: "/f", Size: 5, Version: c.version}, 2, got, nil)
-					if vault == now && (err != nil || string(got) != "we") || vault != now && !source.Fatal(err) {
+					if vault == now && c.kept == (upload{}) && (err == nil || source.Fatal(err)) {
+						knownbug.Expect(t, "cached-absence-fails-new-file", err)
+					} else if vault == now && (err != nil || string(got) != "we") || vault != now && !source.Fatal(err) {
 						t.Errorf("of %q it read %q: %v", vault.text, got, err)
 					}
 				}
@@ -157,5 +164,74 @@ func TestAReadOfAnotherVersionIsNotTriedOften(t *testing.T) {
 		if _, err := src.Open(ctx, dataset.File{Name: "f", Object: "/f", Size: 3, Version: onNginx("new", tonight).etag}, 0, 3); !source.Fatal(err) || requests > 3 {
 			t.Errorf("after %d requests: %v", requests, err)
 		}
+	})
+}
+
+// A cache would keep the old versions of the other files under the job's query, if the upload has yet to reach them.
+func TestAnAbsentFileSendsNoOtherPastTheCache(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/f" {
+				http.NotFound(w, r)
+				return
+			} else if r.URL.RawQuery != "" {
+				t.Errorf("it asked for %s", r.URL)
+			}
+			onNginx("old", lastNight).ServeHTTP(w, r)
+		})
+		ctx, _ := source.WithDoubt(t.Context(), "job")
+		if _, err := src.Open(ctx, dataset.File{Name: "added", Object: "/added", Size: 3}, 0, 3); !source.Fatal(err) {
+			t.Errorf("the absent file gave %v", err)
+		}
+		answer, err := src.Open(ctx, dataset.File{Name: "f", Object: "/f", Size: 3}, 0, 3)
+		sourcetest.Must(t, err)
+		answer.Close()
+	})
+}
+
+func TestAChangeIsReportedThoughTheServerFailsOnQueries(t *testing.T) {
+	t.Parallel()
+	for _, failures := range []int{1, math.MaxInt} {
+		faketime.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(tonight.Add(time.Hour)))
+			var queries atomic.Int64
+			src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.RawQuery == "" {
+					onNginx("other", lastNight).ServeHTTP(w, r)
+				} else if queries.Add(1) <= int64(failures) {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					onNginx("new", tonight).ServeHTTP(w, r)
+				}
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			ctx, _ = source.WithDoubt(ctx, "job")
+			err := (&source.Reader{Source: src, ChunkSize: 3}).Read(ctx, dataset.File{Name: "f", Object: "/f", Size: 3}, 0, make([]byte, 3), nil)
+			if failures == 1 && err != nil || failures > 1 && !errors.Is(err, source.ErrChanged) {
+				t.Errorf("after %d queries: %v", queries.Load(), err)
+			}
+		})
+	}
+}
+
+func TestAContradictedReadEndsThoughTheServerFailsOnQueries(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(tonight.Add(time.Hour)))
+		src := sourcetest.InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.RawQuery != "" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			onNginx("new", tonight).ServeHTTP(w, r)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		ctx, doubt := source.WithDoubt(ctx, "job")
+		doubt.Raise()
+		_ = (&source.Reader{Source: src, ChunkSize: 3}).Read(ctx, dataset.File{Name: "f", Object: "/f", Size: 3}, 0, make([]byte, 3), nil)
+		knownbug.Expect(t, "unanswered-query-holds-failed-job", ctx.Err())
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -30,7 +31,14 @@ type Doubt struct {
 	raised   atomic.Bool
 	versions bool            // see WithBypass
 	outdated hashSet[string] // the paths that have another version past the cache, which would fetch it for each request
+	refuted  atomic.Bool     // the plain URL has given wrong bytes, and not just another version
+	answered atomic.Bool     // the server is known to answer the query
+	failing  atomic.Int64    // since when it has not, in Unix nanoseconds
+	failed   atomic.Bool     // it still had not after queryPatience
 }
+
+// queryPatience is how long the query may fail in ways that usually pass, before a server that has never answered it is asked without.
+const queryPatience = 10 * time.Second
 
 // WithDoubt returns a context for the reads of the job with this ID, and their Doubt, which has not been raised.
 func WithDoubt(ctx context.Context, job string) (context.Context, *Doubt) {
@@ -39,7 +47,10 @@ func WithDoubt(ctx context.Context, job string) (context.Context, *Doubt) {
 }
 
 // Raise says that some read has been contradicted.
-func (d *Doubt) Raise() { d.raised.Store(true) }
+func (d *Doubt) Raise() {
+	d.refuted.Store(true)
+	d.raised.Store(true)
+}
 
 // WithBypass returns a context whose reads, and whose HEADs for the versions of files, all go under the URLs that have this key.
 func WithBypass(ctx context.Context, key string) context.Context {
@@ -60,7 +71,7 @@ func (s *Server) doubtIn(ctx context.Context) *Doubt {
 // raiseDoubt raises the Doubt of a context, and reports whether there is one to go by.
 func (s *Server) raiseDoubt(ctx context.Context) bool {
 	if d, _ := ctx.Value(doubtKey{}).(*Doubt); d != nil {
-		d.Raise()
+		d.raised.Store(true)
 	}
 	return s.doubtIn(ctx) != nil
 }
@@ -110,9 +121,9 @@ func (s *Server) sendRead(ctx context.Context, d *Doubt, u *url.URL, header http
 	})
 }
 
-// send has ask request u with the job's parameter, unless d is nil. If the server refuses that, the plain URL has to do.
+// send has ask request u with the job's parameter, unless d is nil. If the server refuses that, or never answers it, the plain URL has to do.
 func (d *Doubt) send(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.Response, error)) (*http.Response, error) {
-	if d == nil || d.outdated.has(u.Path) {
+	if d == nil || d.outdated.has(u.Path) || d.givenUp() {
 		return ask(u)
 	}
 	resp, err := ask(withParameter(u, jobParameter+d.job))
@@ -121,11 +132,23 @@ func (d *Doubt) send(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.
 		served.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(served.RawQuery, "&"), func(p string) bool { return p == jobParameter+d.job }), "&")
 		resp.Request = resp.Request.WithContext(ctx) // a copy, as the transport may still hold the request
 		resp.Request.URL = &served
+		d.answered.Store(true)
+		return resp, nil
 	}
 	if _, refused := errors.AsType[*backend.Refusal](err); !refused || backend.Busy(err) {
+		now := time.Now().UnixNano()
+		if d.failing.CompareAndSwap(0, now); now-d.failing.Load() >= int64(queryPatience) {
+			d.failed.Store(true)
+		}
 		return resp, err
 	} else if backend.RefusedWith(err, http.StatusPreconditionFailed) {
 		d.outdated.add(u.Path)
 	}
 	return ask(u)
+}
+
+// givenUp reports whether the query has only ever failed, for long enough. The plain URL then ends the job, with the
+// change that raised the doubt. If that URL has given wrong bytes instead, the query is waited for, as the vault may be down.
+func (d *Doubt) givenUp() bool {
+	return d.failed.Load() && !d.answered.Load() && !d.refuted.Load()
 }

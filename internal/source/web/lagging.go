@@ -15,7 +15,7 @@ import (
 
 // lagFindings collects what the HEADs of one listing show.
 type lagFindings struct {
-	lagging, undated []string // as in backend.Listing
+	lagging, undated, empty []string // as in backend.Listing
 	// inHTML has, by the host of their index, the files that are served beside an HTML index that shows their times.
 	// inNginx has, by folder, those whose index is nginx's own. Each folder may be listed in a zone of its own.
 	inHTML, inNginx map[string][]shownTime
@@ -26,6 +26,9 @@ func (l *lagFindings) add(listed, served dataset.File, folder *url.URL, mirrored
 	bare := isBare(listed)
 	dated := listed.ModTime != 0 && served.ModTime != 0
 	exact := dated && hasExactTime(listed)
+	if served.Size == 0 && listed.Version == bareVersion+"0" {
+		l.empty = append(l.empty, listed.Name)
+	}
 	switch {
 	case mirrored && served.Size == 0 && showsOtherSize(listed, served):
 		l.lagging = append(l.lagging, listed.Name)
