@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
@@ -87,6 +88,32 @@ func (rs Remnants) Touch(j *job.Job, piece int, e dataset.Extent) bool {
 		}
 	}
 	return false
+}
+
+// Begun returns the files that have any bytes in a partial, or in one of the recovered pieces.
+func (d *Depot) Begun(recovered []store.Piece) bitset.Set {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := bitset.New(d.job.Files.Len())
+	for _, p := range recovered {
+		for e := range d.job.Layout.Extents(p.Index) {
+			files.Add(e.File)
+		}
+	}
+	for piece, partials := range d.partials {
+		for _, r := range partials {
+			if r.members == "" {
+				for e := range d.job.Layout.ExtentsIn(piece, int(r.From), int(r.To)) {
+					files.Add(e.File)
+				}
+				continue
+			}
+			for e := range r.ranges(d.job) {
+				files.Add(e.File)
+			}
+		}
+	}
+	return files
 }
 
 func (rs Remnants) add(r partial) {

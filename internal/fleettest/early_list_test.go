@@ -3,12 +3,14 @@ package fleettest
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/knownbug"
 	"mete/internal/node"
@@ -52,5 +54,48 @@ func TestAnEarlyListConvictsNoReader(t *testing.T) {
 			}
 		}
 		knownbug.Expect(f.T, "early-list-convicts-honest-reader", filed)
+	})
+}
+
+// A mark stands for one name in 1,024, so a renamed file's may cover a new file, of which no member has a byte.
+func TestARenameHidesNoLieAboutANewFile(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		fresh := "new"
+		for n := 0; !depot.NamesOf("renamed").Has(fresh); n++ {
+			fresh = fmt.Sprint("new", n)
+		}
+		publish := func(files map[string][]byte) []string {
+			var sums []byte
+			for name, data := range files {
+				f.Vault.Put(name, data)
+				sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(data), name)
+			}
+			return []string{"--faults", "byzantine", "--beta", "0.25", "--linger", "1h", "--allow", "deletions", "--checksums", f.WriteFile("SUMS", sums)}
+		}
+		kept, liar, honest := Chunks(30, "kept"), f.Peers[0], f.Peers[1:]
+		f.Peers.Get(publish(map[string][]byte{"first": kept})...)
+		f.Peers.AwaitDone()
+		for _, p := range f.Peers {
+			p.Stop()
+		}
+		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "first")))
+		var forger Flipper
+		forger.Set(func(path string, from, _ int) (int, bool) { return from, filepath.Base(path) == fresh })
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if reader, _, _ := r.BasicAuth(); reader == liar.Name {
+				forger.Serve(w, r, vault)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		flags := publish(map[string][]byte{"renamed": kept, fresh: Chunks(30, "new")})
+		liar.Get(flags...)
+		time.Sleep(5 * time.Second) // of the fleet's own time, in which it signs for its share
+		honest.Get(flags...)
+		honest.AwaitDone()
+		time.Sleep(5 * time.Second)
+		if !slices.ContainsFunc(honest, func(p *Peer) bool { return len(p.Events(event.Convicted)) > 0 }) {
+			f.Error("no member reports the one that signed for forged bytes")
+		}
 	})
 }
