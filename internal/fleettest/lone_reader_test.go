@@ -4,10 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -125,5 +127,38 @@ func TestFinishedGetsStayForALoneReaderThatIsPaused(t *testing.T) {
 		r.lone.AwaitDone()
 		r.lone.AwaitExit(0)
 		r.others.AwaitExit(0)
+	})
+}
+
+// changeFinishedOutputs has the lone reader call and stop, and then changes each member's output once that is done. It says how the members fell short.
+func changeFinishedOutputs(f *Fleet, change func(out string) error) error {
+	r := newLoneReader(f, 4, "--faults", "crash")
+	r.meet("get")
+	r.lone.Stop()
+	r.others.Await(DoneEvent)
+	for _, p := range r.others {
+		f.Must(change(p.Out))
+	}
+	for _, p := range r.others {
+		if !Until(p.Exited) {
+			return fmt.Errorf("%s never exits", p.Name)
+		} else if p.Count("lost part of the output") > 0 {
+			return fmt.Errorf("%s fails after done, in a job that no other node needs", p.Name)
+		}
+	}
+	r.others.AwaitExit(0)
+	return nil
+}
+
+func TestAFinishedGetWhoseOutputHasMovedJoinsNoUnitedJob(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		f.Must(changeFinishedOutputs(f, func(out string) error { return os.Rename(out, out+".moved") }))
+	})
+}
+
+func TestAFinishedGetWhoseOutputWasEditedJoinsNoUnitedJob(t *testing.T) {
+	Run(t, 4, func(f *Fleet) {
+		broken := changeFinishedOutputs(f, func(out string) error { return os.WriteFile(out, Chunks(60, "mine"), 0o644) })
+		knownbug.Expect(f.T, "united-get-refetches-moved-output", broken)
 	})
 }

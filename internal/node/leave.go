@@ -1,6 +1,10 @@
 package node
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
 	"time"
 
 	"mete/internal/backoff"
@@ -77,13 +81,19 @@ func (n *Node) onFleetDone() {
 		n.stop(n.failure)
 	} else if n.cfg.Linger == UntilFleetDone {
 		n.workers.Go(func() {
-			if n.loans.stayForBorrowers(); n.staysForKin() {
+			if n.loans.stayForBorrowers(); n.staysForKin() && !n.outputHasGone() {
 				n.onlyKinLeft.Store(true)
 			} else {
 				n.leave()
 			}
 		})
 	}
+}
+
+// outputHasGone reports whether the finished output has been moved or deleted. Another job could then serve only what it had bought again.
+func (n *Node) outputHasGone() bool {
+	_, err := os.Stat(cmp.Or(n.cfg.StandsFor, n.cfg.Out))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // leave stops the node, but not while it is repairing its copy, unless that has come to a halt.
