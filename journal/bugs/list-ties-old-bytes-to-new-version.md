@@ -19,7 +19,7 @@ So such bytes did not count as named by the hash alone, and no mark went to the 
 - Under a list the times are no part of the job's name, so each peer sends a hash of them, for each of the 32 words of the marks. A peer that has listed other times marks that word. This is a new kind of mark in `mete/11`.
 - A list's job now records the real times. Only a seal's job still records a time that matches none, and it does so for every object if the listed times lack the hash that the seal has for them.
 
-**Cost.** A fleet that drops a true list still buys nothing, unless an object was uploaded again between two peers' listings. A 32nd of the files are then marked with it, and of those each node keeps only its own reads.
+**Cost.** A fleet that drops a true list still buys nothing, unless an object was uploaded again between two peers' listings, or [a member states false times](liars-times-rebuy-dataset.md). A 32nd of the files are then marked with each such object, and of those each node keeps only its own reads.
 A fleet that drops a seal reads the dataset again if some object was ever written again under its seal, or if the bucket is a copy with other times. A link carries at most 32 more small messages, and none at AWS.
 
 **Tried first.** Suspecting only the objects that are newer than the seal's own file is cheaper, but a stale seal that was uploaded after the overwrite still gave a wrong copy.
