@@ -3,6 +3,7 @@ package store
 // This file sees to what is in a version but is not mete's, such as a hook's index or a local file. At a switch that gains no reader.
 
 import (
+	"os"
 	"path/filepath"
 
 	"mete/internal/disk"
@@ -41,15 +42,20 @@ func (c *standing) closeOneAdded(fsys disk.FS, name, ruledAs, other, namesake st
 		return nil
 	}
 	g := grant{Folder: info.Type.IsDir(), Base: have, ID: info.ID, Left: have}
-	closed := c.rules.Apply(g.entry(ruledAs)) // whose group counts, or the new one would be shut out of an index that was open to all
-	closed.Perm &= have.Perm
-	closed = narrowed(closed, have)
 	read := disk.Read
 	if g.Folder {
 		read = disk.Browse
 	}
+	last, a, followed, _ := accessAt(fsys, other, namesake)
+	entry := g.entry(ruledAs)
+	if beside := name != ruledAs; beside && followed && have.OpenToAll(read) && !a.OpenToAll(read) && os.Geteuid() == 0 {
+		entry.Base.Owner, entry.Base.Group = a.Owner, a.Group // no rule records a chown of what lies beside a single file
+	}
+	closed := c.rules.Apply(entry) // whose group counts, or the new one would be shut out of an index that was open to all
+	closed.Perm &= have.Perm
+	closed = narrowed(closed, have)
 	ownerReads, ownedLast := have.OpenToAll(read), false
-	if last, a, found, _ := accessAt(fsys, other, namesake); found {
+	if followed {
 		closed = narrowed(closed, a.Succeeding(last.Type.IsDir(), g.Folder))
 		ownedLast = a.Owner == closed.Owner
 		ownerReads = ownerReads && (ownedLast || a.OpenToAll(read))

@@ -147,6 +147,29 @@ func TestWhatLiesBesideASingleFileStaysClosed(t *testing.T) {
 	v.hasModes(v.top, map[string]fs.FileMode{"vb": 0o644, "vb.idx": 0o600, "vb.d/f": 0o600, "vb.open": 0o644})
 }
 
+func TestWhatLiesBesideASingleFileKeepsItsGroupAndOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	v := &linkedVersions{T: t, top: state.Located(t.TempDir())}
+	v.Overrides = &store.Overrides{Out: v.top + "/all", Copies: func() []string { return slices.Clone(v.copies) }, InUse: func(out string) bool { return out == v.inUse }}
+	must(t, os.Mkdir(state.Dir(v.Out), 0o700))
+	out := v.release(map[string]byte{"": 1})
+	v.useLatest()
+	for _, suffix := range []string{".idx", ".key"} {
+		must(t, errors.Join(os.WriteFile(out+suffix, nil, 0o640), os.Chown(out+suffix, 65534, 65534)))
+	}
+	out = v.release(map[string]byte{"": 2})
+	must(t, errors.Join(os.WriteFile(out+".idx", nil, 0o644), os.WriteFile(out+".key", nil, 0o640)))
+	v.useLatest()
+	for suffix, want := range map[string]disk.Access{".idx": {Perm: 0o640, Owner: 65534, Group: 65534}, ".key": {Perm: 0o600, Group: os.Getegid()}} {
+		has, err := disk.OS.Access(out + suffix)
+		must(t, err)
+		equal(t, suffix, has, want)
+	}
+}
+
 func TestAReleasesFolderStaysAsClosedAsTheNodesOwnOfThatName(t *testing.T) {
 	t.Parallel()
 	v := newLinkedVersions(t, "", 1)
