@@ -119,11 +119,16 @@ func (r *renames) limit(fsys disk.FS, name string, g grant) grant {
 		other, found, _ := disk.StatIn(fsys, top, name)
 		return found && other.Type == 0 && other.Size == info.Size && sampleOf(fsys, disk.Join(top, name), info.Size) == own()
 	}
-	// A folder is no limit to bytes that could be read without it, nor to a name that a rollback only gives its former bytes.
+	// A folder is no limit to a name that both copies have, unless the old name has gone in a later one. It may have those bytes by chance.
+	unmoved := func(olds []string) bool {
+		there, both := r.last.grants.Get(name)
+		return both && !there.Folder && (r.older || !slices.ContainsFunc(olds, func(old string) bool {
+			_, found, _ := disk.StatIn(fsys, r.top, old)
+			return !found
+		}))
+	}
+	// Nor is it one to bytes that could be read without it.
 	wasOpen := sync.OnceValue(func() bool {
-		if there, both := r.last.grants.Get(name); r.older && both && !there.Folder {
-			return true
-		}
 		for had, names := range r.all(info.Size, own) {
 			if len(gets.limits(had)) == 0 && sameBytes(fsys, path, disk.Join(r.last.out, names[0])) {
 				return true
@@ -139,7 +144,7 @@ func (r *renames) limit(fsys disk.FS, name string, g grant) grant {
 		for had, names := range like {
 			if len(gets.limits(had)) == 0 || !slices.ContainsFunc(names, func(old string) bool { return !hasIt(r.top, old) }) {
 				continue
-			} else if had.way != (disk.Access{}) && wasOpen() {
+			} else if had.way != (disk.Access{}) && (unmoved(names) || wasOpen()) {
 				had.way = disk.Access{}
 			}
 			for _, most := range gets.limits(had) {

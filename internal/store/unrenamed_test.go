@@ -38,6 +38,7 @@ func TestAFolderClosesNoFileWhoseBytesWereOpenElsewhere(t *testing.T) {
 		"a twin that stays":         {"raw mode=700", letters{"raw/1": 1, "pub/1": 1}, letters{"pub/1": 1, "pub/2": 1}, perms{"pub/2": 0o644}},
 		"a twin that is closed":     {"raw mode=700\npub/1 mode=640", letters{"raw/1": 1, "pub/1": 1}, letters{"pub/1": 1, "pub/2": 1}, perms{"pub/2": 0o600}},
 		"a twin in a closed folder": {"raw mode=700\nlab mode=750", letters{"raw/1": 1, "lab/1": 1}, letters{"lab/1": 1, "f": 1}, perms{"f": 0o600}},
+		"counters that change":      {"raw mode=700", letters{"raw/n": 0, "pub/n": 3}, letters{"raw/n": 1, "pub/n": 0}, perms{"pub/n": 0o644}},
 		"a folder like the top":     {lab, letters{"a/f": 1, "b/g": 2}, letters{"f": 1, "g": 2}, perms{"f": 0o644, "g": 0o600}},
 		"a top that may be opened":  {". mode=700\nraw mode=700", letters{"raw/f": 1}, letters{"raw2/f": 1}, perms{"raw2/f": 0o600}},
 	} {
@@ -90,4 +91,14 @@ func TestANameThatOnceTookAClosedFilesBytesOpensWithOthers(t *testing.T) {
 		err = fmt.Errorf("its mode is %v", info.Mode())
 	}
 	knownbug.Expect(t, "moved-bytes-close-name-for-good", err)
+}
+
+func TestAFileThatLeavesAClosedFolderStaysClosedThoughBothNamesRemain(t *testing.T) {
+	t.Parallel()
+	v := closedVersions(t, "raw mode=700", letters{"raw/today": 1, "yesterday": 2})
+	info, err := os.Stat(v.release(letters{"raw/today": 3, "yesterday": 1}) + "/yesterday")
+	if must(t, err); info.Mode().Perm() != 0o600 {
+		err = fmt.Errorf("its mode is %v", info.Mode())
+	}
+	knownbug.Expect(t, "rotation-leaves-closed-folder", err)
 }
