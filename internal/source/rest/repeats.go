@@ -177,6 +177,8 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 		if e.conn.dropped.Store(true); !passing && !read.mayTake(resp) {
 			err = ErrRepeated
 		}
+	} else if resp.StatusCode == http.StatusRequestedRangeNotSatisfiable && read.file.Size > 0 {
+		e.conn.dropped.Store(true) // the read is repeated past any cache, and a like answer on this connection would have to be asked for once more
 	}
 	if err != nil {
 		if e.Close(); err != ErrRepeated {

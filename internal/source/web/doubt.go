@@ -141,6 +141,8 @@ func (d *Doubt) send(ctx context.Context, u *url.URL, ask func(*url.URL) (*http.
 			d.failed.Store(true)
 		}
 		return resp, err
+	} else if backend.RefusedWith(err, http.StatusRequestedRangeNotSatisfiable) { // that is an answer about the file, and not about the query
+		return resp, err
 	} else if backend.RefusedWith(err, http.StatusPreconditionFailed) {
 		d.outdated.add(u.Path)
 	}
