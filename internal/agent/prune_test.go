@@ -131,6 +131,7 @@ func TestWhoGetsTheRoomOfADisk(t *testing.T) {
 			"both fit":                             {needs(3, 2, waitsForTurn), needs(3, 1, hasTurn), true, false},
 			"a later release is running":           {needs(7, 1, waitsForTurn), needs(7, 2, hasTurn), false, false},
 			"an earlier release is waiting":        {needs(7, 2, waitsForTurn), needs(7, 1, waitsForTurn), false, false},
+			"the other has taken all its room":     {needs(20, 1, waitsForTurn), needs(0, 2, hasTurn), false, false},
 			"a later release is waiting":           {needs(7, 1, waitsForTurn), needs(7, 2, waitsForTurn), true, false},
 			"an earlier release cannot fit":        {needs(7, 2, waitsForTurn), needs(20, 1, waitsForTurn), true, false},
 			"it cannot fit, and another can":       {needs(20, 1, waitsForTurn), needs(7, 2, waitsForTurn), false, false},

@@ -251,7 +251,7 @@ func (r *Room) anyClaim(a *agent) bool {
 }
 
 // grant lets a's sync begin on a disk with so much free, or else returns the datasets that it waits for. A sync that does not fit
-// even by itself is tried when no other needs any room, since its need is only an upper bound.
+// even by itself is tried when no other is running, since its need is only an upper bound. One that has all its blocks counts too, as it will soon prune.
 func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -282,10 +282,7 @@ func (r *Room) grant(a *agent, free disk.Space) (ahead []string) {
 		if n := running[i].node; n != nil {
 			pledged.Bytes = n.PledgedRoom()
 		}
-		left := c.remaining()
-		if all = all.Less(c.need.Less(left.Less(pledged))); left != (disk.Space{}) {
-			ahead = append(ahead, c.dataset)
-		}
+		all, ahead = all.Less(c.need.Less(c.remaining().Less(pledged))), append(ahead, c.dataset)
 	}
 	if !all.Fits(free) && ahead != nil {
 		slices.Sort(ahead)

@@ -1180,3 +1180,15 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rename-takes-tree-owner](rename-takes-tree-owner.md): A renamed file goes to the owner that a rule for its tree names (open)
 - [short-get-leaves-ghost](short-get-leaves-ghost.md): A very short `get` does not replace a crashed node (open)
 - [waiting-copy-stays-open](waiting-copy-stays-open.md): A closing of the node's own folder does not reach a waiting release (open)
+- [changed-file-hangs-without-queries](changed-file-hangs-without-queries.md): A changed file held a job for ever, if its server hung up on queries (open)
+- [early-get-spoils-sealed-query](early-get-spoils-sealed-query.md): One get in mid-upload put the old files under a sealed job's query (open)
+- [hashed-balancer-refuses-seal](hashed-balancer-refuses-seal.md): Behind a balancer that chooses by the URL, a sound seal was taken for a cache's (open)
+- [liars-times-rebuy-dataset](liars-times-rebuy-dataset.md): One member's false times of writing cost a new download once the list is dropped (open)
+- [query-gets-page-fails-manifest](query-gets-page-fails-manifest.md): A server that refused the query with a web page failed every manifest
+- [rename-rule-closes-open-files](rename-rule-closes-open-files.md): The rule for renames closed open files, and slowed nights (open)
+- [renames-hide-liar](renames-hide-liar.md): After a folder was renamed, no liar was reported, even about a new file
+- [reserved-sync-lets-neighbour-start](reserved-sync-lets-neighbour-start.md): A dataset began on a disk with no room, because the running one had all its blocks
+- [signless-cache-keeps-old-file](signless-cache-keeps-old-file.md): A cache that gives no sign of itself can pass off a file's last version (open)
+- [stale-copys-seal-ties-old-bytes](stale-copys-seal-ties-old-bytes.md): A seal of a stale copy ties the old bytes to the vault's new ETag (open)
+- [touched-marker-fails-open-file-cache](touched-marker-fails-open-file-cache.md): An empty file that was written anew failed a sync behind open_file_cache
+- [united-get-refetches-moved-output](united-get-refetches-moved-output.md): A finished get moved to the united job after its output had been moved or edited (open)
