@@ -1192,3 +1192,4 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stale-copys-seal-ties-old-bytes](stale-copys-seal-ties-old-bytes.md): A seal of a stale copy ties the old bytes to the vault's new ETag (open)
 - [touched-marker-fails-open-file-cache](touched-marker-fails-open-file-cache.md): An empty file that was written anew failed a sync behind open_file_cache
 - [united-get-refetches-moved-output](united-get-refetches-moved-output.md): A finished get moved to the united job after its output had been moved or edited (open)
+- [logs-of-slow-pieces-fill-disk](logs-of-slow-pieces-fill-disk.md): On a starved machine, the logs of unfinished pieces filled a tight disk (open)

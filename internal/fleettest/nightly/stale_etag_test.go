@@ -216,7 +216,7 @@ func TestAGetInMidUploadDoesNotSpoilASealedJob(t *testing.T) {
 		}
 		cache.upload(current)
 		var broken error
-		if get() != 0 && get() != 0 {
+		if first := get(); first != 0 && get() != 0 {
 			broken = errors.New("two gets have failed after the upload")
 		}
 		knownbug.Expect(f, "early-get-spoils-sealed-query", broken)
@@ -238,7 +238,7 @@ func TestASummedFileGetsPastACacheThatGivesNoSign(t *testing.T) {
 		p := f.Peers[0]
 		get := func() int { return p.Start("get", p.URL()+"tree/", flags...).Wait() }
 		var broken error
-		if get() != 0 && get() != 0 {
+		if first := get(); first != 0 && get() != 0 {
 			broken = errors.New("two gets have failed, although the cache passes queries on")
 		}
 		knownbug.Expect(f, "signless-cache-fails-summed-file", broken)
